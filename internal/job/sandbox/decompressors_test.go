@@ -218,16 +218,7 @@ func TestLinkToADecompressorWithAnySuffixIsMonitored(t *testing.T) {
 	s := newSuffixedGzipSandbox(t)
 	s.requireFailure("seq 1000 | gzip | head -c 500 | sh -c 'zcat | wc -l'", api.NonZeroExit, damageMessage)
 	s.requireOutput("seq 1000 | gzip | head -c 500 | gzip -d >f || echo damaged", "damaged\n")
-}
-
-func TestKnownBugTestedDecompressorWithASuffixFails(t *testing.T) {
-	t.Parallel()
-	var violation error
-	_, failure := newSuffixedGzipSandbox(t).runTask(newTask("gzip-shared -d >f || echo damaged", compressBytes(generateReads(1, 100))[:500]))
-	if failure != nil && strings.Contains(failure.Message, damageMessage) {
-		violation = errors.New("tested damage failed the task")
-	}
-	testenv.ExpectBug(t, "N337", violation)
+	s.requireOutput("seq 1000 | gzip | head -c 500 | gzip-shared -d >f || echo damaged", "damaged\n")
 }
 
 func TestKnownBugMonitorThatCannotForkRecordsNothing(t *testing.T) {
@@ -252,11 +243,12 @@ func TestKnownBugLddSeesTheMonitor(t *testing.T) {
 	testenv.ExpectBug(t, "N343", violation)
 }
 
-func TestUnwritableRecordFailsTheTask(t *testing.T) {
+func TestRecordsIgnoreTheTasksFileSettings(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	s.requireFailure("umask 777; echo $(false)", api.NonZeroExit, "false")
-	s.requireFailure("ulimit -f 0; echo $(false)", api.NonZeroExit, "record")
+	s.requireFailure("ulimit -f 0; echo $(false)", api.NonZeroExit, "false")
+	s.requireFailure("echo $(false); rm -rf /dev/shm/.m* /dev/shm/*", api.NonZeroExit, "false")
 }
 
 func TestCompressorThatOutlivesItsScriptFinishes(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
@@ -35,8 +36,12 @@ type execution struct {
 
 	stages    []stage
 	processes []process
-	// pidfd is that of one stage that has not been reaped, or -1.
-	pidfd    int
+	// checker and tracer are set with hasNewProcesses, except for request.Shell.
+	checker *shell.Checker
+	tracer  *trace.Tracer
+	// hasUnreadEvents is set if wait4 may have a result that the notifier has not announced.
+	hasUnreadEvents bool
+
 	feeder   pipeFeeder
 	watchdog watchdog
 	// hasSmallInput means that stdin is a file in memory.
@@ -76,7 +81,7 @@ func newExecution(r *runner, request *sandboxpb.Request) *execution {
 	if len(request.Files) > 0 {
 		variables.InputData = request.Files[0].Data
 	}
-	return &execution{runner: r, request: request, variables: variables, stdin: -1, pidfd: -1, feeder: pipeFeeder{pipe: -1}}
+	return &execution{runner: r, request: request, variables: variables, stdin: -1, feeder: pipeFeeder{pipe: -1}}
 }
 
 func (e *execution) run() (*sandboxpb.Reply, error) {
@@ -89,19 +94,13 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if e.hasNewProcesses && len(e.pool.stages) > 0 {
 		signalAll(unix.SIGCONT) // The task may have stopped an idle process.
 	}
+	// The checker must not take the release of the pipes for a reader that has stopped.
+	failure := e.findFailure()
 	if e.hasOpenPipes {
 		e.releasePipes()
 	}
-
 	e.clearLog()
-	var failure *sandboxpb.Failure
-	if !e.isInterpreted && !e.needsRerun {
-		failure = e.classifyStages()
-	}
-	if failure == nil && !e.needsRerun {
-		failure = e.classifyDamage()
-		e.needsRerun = failure != nil && e.isInterpreted // Only bash records what the command tests.
-	}
+	e.needsRerun = e.needsRerun || failure != nil && e.isInterpreted // Only bash records what the command tests.
 	var left leftovers
 	// A persistent process can create nothing, but it can write to a file of Init.
 	if e.hasNewProcesses || e.hasWrittenFiles || e.workspace.isOverlay && e.hasOpenPipes {
@@ -176,13 +175,10 @@ func openForReading(path string) (int, error) {
 
 func getShellStatus(status unix.WaitStatus, executeError unix.Errno) int {
 	const notFoundStatus = 127
-	switch {
-	case executeError == unix.ENOENT:
+	if executeError == unix.ENOENT {
 		return notFoundStatus
-	case status.Signaled():
-		return shell.SignalStatusBase + int(status.Signal())
 	}
-	return status.ExitStatus()
+	return shell.GetStatus(status)
 }
 
 func (e *execution) enforceLimits() (err error) {
@@ -199,7 +195,7 @@ func (e *execution) enforceLimits() (err error) {
 		e.limitFailure = failure
 	}
 	// A stage that failed in a subshell does not end the main shell, and a stage may wait forever for a persistent one that was killed.
-	if e.limitFailure != nil || e.needsRerun || e.runsBash() && e.planner.current.command.Judge(readStageReport(), 0) != nil {
+	if e.limitFailure != nil || e.needsRerun || e.hasFailedStage() {
 		signalAll(unix.SIGKILL)
 	}
 	if e.hasNewProcesses {

@@ -124,6 +124,7 @@ func (e *execution) startShell(variables shell.Variables) error {
 		arguments = append(arguments, "-c", string(request.Command))
 	}
 	pid, err := syscall.ForkExec(e.planner.bashPath, arguments, attributes)
-	e.stages, e.processes, e.hasNewProcesses = []stage{{name: "bash"}}, []process{{pid: pid, status: -1}}, true
+	e.startTracing()
+	e.stages, e.processes = []stage{{name: "bash"}}, []process{{pid: pid, status: -1}}
 	return err
 }

@@ -154,11 +154,11 @@ func appendStrings(vector []*byte, texts ...string) []*byte {
 	return vector
 }
 
-func (p *planner) setCommand(text string, readAsset func(path string) string) error {
+func (p *planner) setCommand(text string) error {
 	if p.current = p.plans[text]; p.current != nil {
 		return nil
 	}
-	command, err := shell.ParseWithContext(text, shell.Context{Environment: p.assignments, ReadAsset: readAsset})
+	command, err := shell.ParseWithEnvironment(text, p.assignments)
 	if err != nil {
 		return err
 	}

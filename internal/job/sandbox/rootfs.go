@@ -153,6 +153,7 @@ func enterRoot(root *sandboxpb.Root) error {
 	b.addVarTemporary()
 	b.addDirectory("/sys")
 	b.addDevices()
+	b.addReportPipe()
 	if root.HasTerminal {
 		b.addBind("/dev/tty", "/dev/tty", unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID)
 	}

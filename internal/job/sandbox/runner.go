@@ -38,6 +38,7 @@ type runner struct {
 	inputs    inputStore
 	workspace workspace
 	pool      persistentPool
+	events    processEvents
 	// links hold, in turn, what the runner passes from one stage to the next.
 	links [2]shell.Channel
 	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.
@@ -102,7 +103,7 @@ func (r *runner) setUpRoot() (*sandboxpb.Root, error) {
 		return nil, err
 	}
 	r.stdout, r.stderr = make([]byte, 0, maxInlineOutputBytes), make([]byte, 0, stderrBufferBytes)
-	if err := errors.Join(r.inputs.open(), joinCgroups(descriptors)); err != nil {
+	if err := errors.Join(r.inputs.open(), r.events.open(), joinCgroups(descriptors)); err != nil {
 		return nil, err
 	}
 	return root, r.replies.send(&sandboxpb.Reply{})
@@ -140,7 +141,7 @@ func (r *runner) serveRequest() error {
 		if len(r.planner.plans) == maxCachedCommands {
 			r.pool.killProcesses()
 		}
-		if err := r.planner.setCommand(string(request.Command), r.readAsset); err != nil {
+		if err := r.planner.setCommand(string(request.Command)); err != nil {
 			return err
 		}
 	}

@@ -2,11 +2,13 @@ package sandbox
 
 import (
 	"fmt"
+	"sync/atomic"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
@@ -22,11 +24,11 @@ type spawnRequest struct {
 	ptraceKey uint64
 	// errno is set by a child that could not execute the program.
 	errno uintptr
-	// pidfd is set with CLONE_PIDFD.
-	pidfd int32
+	// isHeld is a futex on which the child first waits while it is 1.
+	isHeld atomic.Uint32
 }
 
-// cloneAndExecute calls clone. The child, which touches no stack, calls dup3 three times and
+// cloneAndExecute calls clone. The child, which touches no stack, waits for isHeld, and calls dup3 three times and
 // execve. The result is the child's PID or a negated errno.
 //
 // Unlike syscall.ForkExec it does not wait for the execve, and has no signal handlers to reset: see resetSignals.
@@ -61,7 +63,8 @@ func (p *process) getExecuteError() unix.Errno {
 }
 
 type spawnOptions struct {
-	needsPidfd bool
+	// tracer, if set, is attached before the child does anything.
+	tracer *trace.Tracer
 	// isTraced stops the child after its execve, as the runner's tracee.
 	isTraced bool
 }
@@ -89,18 +92,26 @@ func spawnProcess(program program, descriptors []int, options spawnOptions) (pro
 	}
 	request := &spawnRequest{
 		path: path, arguments: unsafe.SliceData(arguments), environment: unsafe.SliceData(program.environment),
-		descriptors: [3]int(descriptors), pidfd: -1,
+		descriptors: [3]int(descriptors),
 	}
-	flags := uintptr(unix.CLONE_VM | unix.SIGCHLD)
-	if options.needsPidfd {
-		flags |= unix.CLONE_PIDFD
+	if options.tracer != nil {
+		request.isHeld.Store(1)
 	}
 	if options.isTraced {
 		request.ptraceKey = ptraceKey
 	}
-	pid := cloneAndExecute(flags, request)
+	pid := cloneAndExecute(unix.CLONE_VM|uintptr(unix.SIGCHLD), request)
 	if pid < 0 {
 		return process{}, fmt.Errorf("start %s: %w", program.path, unix.Errno(-pid))
 	}
-	return process{request: request, pid: pid, status: -1}, nil
+	if options.tracer != nil {
+		// The child's memory is still the runner's, which only a capability opens to a tracer.
+		err = runPrivileged(func() error { return options.tracer.Attach(pid) })
+		if err == nil {
+			const futexWakePrivate = 129
+			request.isHeld.Store(0)
+			_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&request.isHeld)), futexWakePrivate, 1)
+		}
+	}
+	return process{request: request, pid: pid, status: -1}, err
 }

@@ -5,14 +5,16 @@
 #define SYS_execve 59
 #define SYS_exit 60
 #define SYS_ptrace 101
+#define SYS_futex 202
 #define SYS_dup3 292
+#define FUTEX_WAIT_PRIVATE 128
 
 // func cloneAndExecute(flags uintptr, request *spawnRequest) int
 TEXT ·cloneAndExecute(SB), NOSPLIT|NOFRAME, $0-24
 	MOVQ flags+0(FP), DI
 	MOVQ request+8(FP), BX
 	XORL SI, SI
-	LEAQ spawnRequest_pidfd(BX), DX
+	XORL DX, DX
 	XORL R10, R10
 	XORL R8, R8
 	MOVL $SYS_clone, AX
@@ -23,7 +25,19 @@ TEXT ·cloneAndExecute(SB), NOSPLIT|NOFRAME, $0-24
 	RET
 
 child:
-	// SI counts the descriptors. The parent goes on using the stack.
+	// The parent goes on using the stack.
+	LEAQ spawnRequest_isHeld(BX), DI
+	MOVL (DI), DX
+	TESTL DX, DX
+	JZ   released
+	MOVL $FUTEX_WAIT_PRIVATE, SI
+	MOVL $SYS_futex, AX
+	SYSCALL
+	JMP  child
+
+released:
+	// SI counts the descriptors.
+	XORL SI, SI
 	XORL DX, DX
 
 duplicate:

@@ -3,15 +3,17 @@
 
 #define SYS_dup3 24
 #define SYS_exit 93
+#define SYS_futex 98
 #define SYS_clone 220
 #define SYS_execve 221
+#define FUTEX_WAIT_PRIVATE 128
 
 // func cloneAndExecute(flags uintptr, request *spawnRequest) int
 TEXT ·cloneAndExecute(SB), NOSPLIT|NOFRAME, $0-24
 	MOVD flags+0(FP), R0
 	MOVD request+8(FP), R9
 	MOVD ZR, R1
-	ADD  $spawnRequest_pidfd, R9, R2
+	MOVD ZR, R2
 	MOVD ZR, R3
 	MOVD ZR, R4
 	MOVD $SYS_clone, R8
@@ -21,7 +23,18 @@ TEXT ·cloneAndExecute(SB), NOSPLIT|NOFRAME, $0-24
 	RET
 
 child:
-	// R1 counts the descriptors. The parent goes on using the stack.
+	// The parent goes on using the stack.
+	ADD   $spawnRequest_isHeld, R9, R0
+	LDARW (R0), R2
+	CBZW  R2, released
+	MOVD  $FUTEX_WAIT_PRIVATE, R1
+	MOVD  $SYS_futex, R8
+	SVC
+	B     child
+
+released:
+	// R1 counts the descriptors.
+	MOVD ZR, R1
 	MOVD ZR, R2
 	ADD  $spawnRequest_descriptors, R9, R10
 

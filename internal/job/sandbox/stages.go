@@ -10,11 +10,8 @@ import (
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
-// The runner has no descriptor for a task's orphans, so it looks for their end at growing intervals.
-const (
-	minOrphanInterval = 250 * time.Microsecond
-	maxOrphanInterval = 100 * time.Millisecond
-)
+// maxEventsPerRound bounds the stops and exits that the runner handles before it serves the pipes and the watchdog again.
+const maxEventsPerRound = 64
 
 // runCommand returns when the task has no process left.
 func (e *execution) runCommand() error {
@@ -85,7 +82,7 @@ func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) e
 		}
 		descriptors, err := connections.openDescriptors(stage.channels.Resolve(previous, next), stage.substitutions)
 		if err == nil {
-			err = e.startStage(stage, descriptors, next == output)
+			err = e.startStage(stage, descriptors)
 		}
 		if err != nil {
 			return err
@@ -104,59 +101,61 @@ func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) e
 	return connections.finish()
 }
 
-func (e *execution) startStage(stage stage, descriptors []int, isLast bool) error {
+func (e *execution) startStage(stage stage, descriptors []int) error {
 	if e.allowsPersistence(stage) && e.pool.startStage(stage.history, stage.program, descriptors) {
 		e.processes, e.isProvisional = append(e.processes, process{pid: stage.history.pid, status: -1, persistent: stage.history}), true
 		return nil
 	}
-	child, err := spawnProcess(stage.program, descriptors, spawnOptions{needsPidfd: isLast})
-	if err == nil {
-		e.processes, e.pidfd, e.hasNewProcesses = append(e.processes, child), int(child.request.pidfd), true
+	e.startTracing()
+	child, err := spawnProcess(stage.program, descriptors, spawnOptions{tracer: e.tracer})
+	if err != nil {
+		return err
 	}
-	return err
+	if stage.name == "" {
+		e.checker.AddShell(child.pid)
+	} else {
+		e.checker.AddStage(child.pid, stage.name, len(e.processes), len(e.stages))
+	}
+	e.processes = append(e.processes, child)
+	return nil
 }
 
-// getAwaitedDescriptor returns a descriptor that becomes readable when the last running stage ends, or -1 if none runs.
-func (e *execution) getAwaitedDescriptor() (descriptor int, err error) {
+// getAwaitedSocket returns that of the last running stage in a persistent process, or -1.
+func (e *execution) getAwaitedSocket() int {
 	for _, child := range slices.Backward(e.processes) {
-		switch {
-		case child.status >= 0:
-			continue
-		case child.persistent != nil:
-			return child.persistent.socket, nil
-		case e.pidfd < 0:
-			e.pidfd, err = unix.PidfdOpen(child.pid, 0)
+		if child.status < 0 && child.persistent != nil {
+			return child.persistent.socket
 		}
-		return e.pidfd, err
 	}
-	return -1, nil
+	return -1
+}
+
+func (e *execution) hasRunningStage() bool {
+	return slices.ContainsFunc(e.processes, func(child process) bool { return child.status < 0 })
 }
 
 // waitForProcesses returns when the task has no process left, and their output has been read.
 func (e *execution) waitForProcesses() error {
 	defer e.feeder.close()
 	defer e.watchdog.resumeProcesses()
-	orphanInterval := minOrphanInterval
+	if e.hasUnreadEvents = e.hasNewProcesses; e.hasNewProcesses {
+		e.events.notifier.Enable()
+		defer e.events.notifier.Disable()
+	}
 	for {
-		awaited, err := e.getAwaitedDescriptor()
-		if err != nil {
-			return err
-		}
 		timeout := time.Until(e.watchdog.nextCheck)
-		if awaited < 0 && (e.isInterpreted || e.isSequential) {
+		if e.hasUnreadEvents {
+			timeout = 0
+		} else if !e.hasRunningStage() && (e.isInterpreted || e.isSequential) {
 			e.abortForRerun() // Bash would go on to the next statement beside the orphans.
 		}
-		if awaited < 0 {
-			timeout = min(timeout, orphanInterval)
-			orphanInterval = min(orphanInterval+orphanInterval/4, maxOrphanInterval)
-		}
-		hasEnded, err := e.servePipes(awaited, timeout)
+		hasEnded, err := e.servePipes(e.getAwaitedSocket(), timeout)
 		if err != nil {
 			return err
 		}
 		isCheckDue := !time.Now().Before(e.watchdog.nextCheck)
 		var isEmpty bool
-		if hasEnded || awaited < 0 || isCheckDue {
+		if hasEnded || e.hasNewProcesses || isCheckDue {
 			isEmpty, err = e.collectStatuses()
 		}
 		// Persistent processes outlast the task, so its end does not spare them a check.
@@ -179,10 +178,14 @@ func (e *execution) servePipes(awaited int, timeout time.Duration) (isReadable b
 		{Fd: int32(e.stdoutPipe[0]), Events: unix.POLLIN},
 		{Fd: int32(e.stderrPipe[0]), Events: unix.POLLIN},
 		{Fd: int32(e.feeder.pipe), Events: unix.POLLOUT},
+		{Fd: int32(e.events.notifier), Events: unix.POLLIN},
 	}
 	remaining := unix.NsecToTimespec(int64(max(timeout, 0)))
 	if _, err := unix.Ppoll(descriptors[:], &remaining, nil); err != nil && !errors.Is(err, unix.EINTR) {
 		return false, err
+	}
+	if descriptors[4].Revents != 0 && !e.hasNewProcesses {
+		e.events.notifier.Clear() // An earlier task has left it readable.
 	}
 	if descriptors[1].Revents != 0 {
 		err = e.readStdout()
@@ -215,7 +218,7 @@ func (e *execution) collectStatuses() (isEmpty bool, err error) {
 	if len(e.request.Shell.GetTerminalType()) > 0 && e.processes[0].status >= 0 {
 		signalAll(unix.SIGKILL) // Background jobs end with an interactive shell.
 	}
-	if slices.ContainsFunc(e.processes, func(child process) bool { return child.status < 0 }) {
+	if e.hasRunningStage() {
 		return false, nil
 	}
 	if !e.hasNewProcesses || len(e.pool.stages) == 0 {
@@ -226,31 +229,34 @@ func (e *execution) collectStatuses() (isEmpty bool, err error) {
 	return len(pids) == len(e.pool.stages), err
 }
 
-// reapChildren reports whether the runner still has a child. As PID 1 it inherits every orphan.
+// reapChildren resumes the tracees that have stopped, and reports whether the runner still has a child or a tracee. As PID 1 it inherits every orphan.
 func (e *execution) reapChildren() (hasChildren bool, err error) {
-	closeAll(e.pidfd)
-	e.pidfd = -1
-	for {
+	e.events.notifier.Clear()
+	for range maxEventsPerRound {
 		var status unix.WaitStatus
 		var usage unix.Rusage
 		pid, err := unix.Wait4(-1, &status, unix.WNOHANG|unix.WALL, &usage)
-		if errors.Is(err, unix.ECHILD) {
+		if e.hasUnreadEvents = pid > 0; errors.Is(err, unix.ECHILD) {
 			return false, nil
-		}
-		if pid == 0 || err != nil {
+		} else if pid <= 0 {
 			return true, err
 		}
-		e.pool.forgetProcess(pid)
-		e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, usage.Maxrss<<10)
-		e.recordEnd(pid, status, time.Duration(usage.Utime.Nano()+usage.Stime.Nano()))
+		if e.readRecords(); e.tracer != nil {
+			e.tracer.HandleStatus(pid, status)
+		}
+		if !status.Stopped() {
+			e.pool.forgetProcess(pid)
+			e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, usage.Maxrss<<10)
+			e.recordEnd(pid, status, time.Duration(usage.Utime.Nano()+usage.Stime.Nano()))
+		}
 	}
+	return true, nil
 }
 
-// recordEnd is called with each child that has been reaped.
+// recordEnd is called with each child and tracee that has ended.
 func (e *execution) recordEnd(pid int, status unix.WaitStatus, cpuTime time.Duration) {
 	index := slices.IndexFunc(e.processes, func(child process) bool { return child.pid == pid && child.status < 0 })
 	if index < 0 {
-		reportOrphan(pid, getShellStatus(status, 0))
 		return
 	}
 	child, stage := &e.processes[index], e.stages[index]

@@ -1,18 +1,15 @@
 package sandbox
 
 import (
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/shell"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // forceBash adds a statement, which makes the command too complex for direct execution.
@@ -176,26 +173,15 @@ func TestSimplePipelineRunsWithoutShell(t *testing.T) {
 	s.requireOutput("cat | grep PPid /proc/self/status", "PPid:\t1\n")
 }
 
-func TestMainShellWaitsForAJobThatFailsAtOnce(t *testing.T) {
+func TestJobIsCheckedWheneverItEnds(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
-	// The job prints whether the shell has outlived its start by the 100 ms in which such a job ends. Load only adds to that time.
-	const job = `bash -c 'while kill -0 $0; do :; done; echo $((${EPOCHREALTIME/./} - $1 >= 100000))' $$ $start &`
-	for _, command := range []string{job, "trap : EXIT; " + job, job + " exit"} {
-		s.requireOutput("start=${EPOCHREALTIME/./}; "+command, "1\n")
+	for _, command := range []string{
+		`mkfifo p; sh -c 'cat p; exit 3' & eval "trap ': >p; while kill -0 $!; do :; done' EXIT"`,
+		"sh -c 'exit 3' & kill -0 $$", "(sh -c 'exit 3' & kill -0 $$); :", "sh -c 'exit 3' & kill -0 $$; disown; exit 0",
+	} {
+		s.requireFailure(command, api.NonZeroExit, "sh exited with status 3")
 	}
-}
-
-func TestKnownBugJobThatEndsWithItsShellIsNotJudged(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	// The checks do not see a trap that eval sets, so the job ends after the last of them.
-	const command = `mkfifo p; sh -c 'cat p; exit 3' & eval "trap ': >p; while kill -0 $!; do :; done' EXIT"`
-	var violation error
-	if _, failure := s.runTask(newTask(command, nil)); failure == nil {
-		violation = errors.New("the task succeeded although its background job exited with status 3")
-	}
-	testenv.ExpectBug(t, "N36", violation)
 }
 
 func TestRunMarkerIgnoresTheUmask(t *testing.T) {
@@ -251,6 +237,9 @@ func TestStoppedScriptFailsHoweverItIsCalled(t *testing.T) {
 		"eval tools/stopped", "flock lock tools/stopped", "bash -e -c 'tools/stopped; true | cat'", "bash -e -c 'command bash tools/stopped; true | cat'",
 		"bash -e -c 'PATH=tools:$PATH; stopped; true | cat'", "tools/stopped >&1", "tools/stopped >&2", "tools/stopped 3>f >&3", "{ tools/stopped 2>&1 >&3 | cat; } 3>&1",
 		"out=/dev/stdout; tools/stopped >$out", "tools/stopped > >(tee log) 2> >(cat >&2)", "tools/stopped >f & kill -0 $$; wait $!",
+		"PATH=tools:$PATH; stopped", "tools/stopped > >(awk 1)", "mkfifo p; cat p & tools/stopped >p", "tail -n +2 tools/stopped >plain; chmod +x plain; ./plain",
+		`perl -e 'exit(system("tools/stopped") >> 8)'`, "tools/stopped >f 2> >(true)",
+		`bash -eo pipefail -c 'bash -o pipefail -c "yes | head -1" | sort; yes | head -1'`,
 	} {
 		s.requireFailure(command, api.NonZeroExit, "status 141")
 	}
@@ -258,30 +247,13 @@ func TestStoppedScriptFailsHoweverItIsCalled(t *testing.T) {
 		"Y=yes; $Y | head -1", "$(echo yes) | head -1", "sh -c yes > >(head -1)", "exec 3> >(head -1); sh -c yes >&3", "exec 3> >(head -1); sh -c yes >/dev/fd/3",
 		"{ sh -c yes > >(cat); } | head -1", "{ sh -c yes & kill -0 $$; wait; } | head -1", "mkfifo p; sh -c yes >p & kill -0 $$; head -1 p; wait",
 		"set -o pipefail; f() { yes | head -1; }; F=f; $F", "set -o pipefail; eval 'yes | head -1'",
+		"{ tools/stopped || [ $? = 141 ]; } | sort", "set +e; tools/stopped", "tools/stopped | head -1", "trap tools/stopped EXIT",
 	} {
 		s.requireOutput(command, "y\n")
 	}
 }
 
-func TestKnownBugStoppedScriptPassesUnrecognized(t *testing.T) {
+func TestReaderSeesTheClosedStdoutOfAScript(t *testing.T) {
 	t.Parallel()
-	s := newStoppedScriptSandbox(t)
-	for _, command := range []string{"PATH=tools:$PATH; stopped", "tools/stopped > >(awk 1)", "mkfifo p; cat p & tools/stopped >p"} {
-		var violation error
-		if stdout, failure := s.runTask(newTask(command, nil)); failure == nil && stdout == "y\n" {
-			violation = errors.New("the task succeeded although set -e stopped its script")
-		}
-		testenv.ExpectBug(t, "K11", violation)
-	}
-}
-
-func TestKnownBugReaderMissesTheClosedStdoutOfAScript(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Limits: Limits{Timeout: 5 * time.Second}})
-	var violation error
-	_, failure := s.runTask(newTask(`mkfifo f; bash -c 'echo a; exec >&-; read <f' | { cat; echo >f; }`, nil))
-	if failure != nil && failure.Code == api.Timeout {
-		violation = errors.New("the reader saw no end of its input while the script ran")
-	}
-	testenv.ExpectBug(t, "N163", violation)
+	newFixture(t, Config{}).newSandbox(Spec{}).requireOutput(`mkfifo f; bash -c 'echo a; exec >&-; read <f' | { cat; echo >f; }`, "a\n")
 }

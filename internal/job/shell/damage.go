@@ -3,19 +3,11 @@ package shell
 import (
 	"bytes"
 	_ "embed"
-	"fmt"
 	"path"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 )
-
-// DamagePath is the file in which decompressors record a truncated or corrupt input, at any depth. See FindDamage.
-const DamagePath = "/dev/shm/.mobula-damaged-input"
-
-// CheckMarkerPath exists once bgzip has been called only to check a file, or a tested program has run and failed that is neither a predicate nor a plain utility.
-const CheckMarkerPath = DamagePath + "-check"
 
 // MonitorVariable holds the process ID of the monitor in the environment of a decompressor that runs as its child.
 const MonitorVariable = "MOBULA_MONITOR_PID"
@@ -23,58 +15,13 @@ const MonitorVariable = "MOBULA_MONITOR_PID"
 // MonitorName is the process name of such a monitor.
 const MonitorName = "mobula-monitor"
 
-// Decompressors are the names of the programs whose damaged input fails a task.
-var Decompressors = strings.Fields(`gzip gunzip zcat pigz unpigz bgzip bzip2 bunzip2 bzcat xz unxz xzcat lzma unlzma lzcat
-	zstd unzstd zstdcat zstdmt lz4 unlz4 lz4cat lz4c`)
-
-// IsDecompressor reports whether program, a name or a path, is one of Decompressors, with or without a version as in pigz-2.8.
-func IsDecompressor(program string) bool {
-	name, version, hasVersion := strings.Cut(path.Base(program), "-")
-	return slices.Contains(Decompressors, name) && (!hasVersion || strings.IndexAny(version, "0123456789") == 0)
-}
-
 //go:embed monitor.bash
 var monitorSource string
 
-// FormatMonitor returns a script that runs the decompressor at programPath, and records damage in DamagePath.
+// FormatMonitor returns a script that runs the decompressor at programPath, and records damage in ReportPath.
 func FormatMonitor(bashPath, programPath string) string {
-	return strings.NewReplacer("@BASH_PATH@", bashPath, "@PROGRAM@", quoteWord(programPath), "@DAMAGE_PATH@", DamagePath,
-		"@CHECK_MARKER_PATH@", CheckMarkerPath, "@MONITOR_VARIABLE@", MonitorVariable, "@MONITOR_NAME@", MonitorName).Replace(monitorSource)
-}
-
-// FindDamage returns the first decompressor that found damage which the command did not test, or nil. records is the content of DamagePath:
-//
-//	damaged TIME STATUS PROGRAM PID...   from a decompressor, with its own process ID and those of its ancestors, and "grep" if one is a grep
-//	ignored TIME PID JOB...              after set +e, for the damage that PID or its descendants have found since TIME, except in other JOBs
-//	tested TIME PID JOB...               the same for a tested status, which excuses no grep
-func FindDamage(records string) *StageFailure {
-	type damage struct {
-		time    int64
-		failure StageFailure
-		pids    []string
-	}
-	var untested []damage
-	for record := range strings.SplitSeq(records, "\x00") {
-		fields := strings.Fields(record)
-		if len(fields) < 3 {
-			continue
-		}
-		time, _ := strconv.ParseInt(fields[1], 10, 64)
-		if fields[0] != "damaged" {
-			isExcluded := func(pid string) bool {
-				return pid != fields[2] && slices.Contains(fields[3:], pid) || pid == "grep" && fields[0] == "tested"
-			}
-			untested = slices.DeleteFunc(untested, func(found damage) bool {
-				return found.time >= time && slices.Contains(found.pids, fields[2]) && !slices.ContainsFunc(found.pids, isExcluded)
-			})
-		} else if status, err := strconv.Atoi(fields[2]); err == nil && len(fields) > 3 {
-			untested = append(untested, damage{time, StageFailure{Program: fields[3], StageCount: 1, Status: status, HasDamagedInput: true}, fields[4:]})
-		}
-	}
-	if len(untested) == 0 {
-		return nil
-	}
-	return &untested[0].failure
+	return strings.NewReplacer("@BASH_PATH@", bashPath, "@PROGRAM@", quoteWord(programPath), "@REPORT_PATH@", ReportPath,
+		"@MONITOR_VARIABLE@", MonitorVariable, "@MONITOR_NAME@", MonitorName).Replace(monitorSource)
 }
 
 // libraryMessages are what libraries print for a truncated or corrupt input, and for nothing else.
@@ -113,14 +60,6 @@ func HasCompressedSuffix(name string) bool {
 	return slices.Contains(compressedSuffixes, path.Ext(name))
 }
 
-// fileUtilities neither decompress nor check a file.
-var fileUtilities = strings.Fields("cat head tail cut wc cp mv ln rm rmdir chmod stat readlink realpath")
-
-// isPlainUtility reports whether a failure of program says nothing about damage.
-func isPlainUtility(program string) bool {
-	return slices.Contains(fileUtilities, program) || slices.Contains(nonReaders, program)
-}
-
 // IsLibraryDamage reports whether message is that of a result of FindLibraryDamage.
 func IsLibraryDamage(message string) bool {
 	for _, known := range libraryMessages {
@@ -136,10 +75,10 @@ func newLibraryFailure(library string) *StageFailure {
 }
 
 // FindLibraryDamage returns the library that reports damage in the end of a task's stderr, which is new from newOffset on, or nil. The runner cannot tell which process
-// has printed it, so it counts only if the command has no set +e, and neither DamagePath nor CheckMarkerPath exists.
+// has printed it, so it counts only without Checker.HasTestedFailure.
 // inputName is empty for a reducer and for the init command, any of whose inputs may be compressed.
 func (c *Command) FindLibraryDamage(inputName string, stderr []byte, newOffset int) *StageFailure {
-	if c.testsDamage || inputName != "" && !HasCompressedSuffix(inputName) {
+	if inputName != "" && !HasCompressedSuffix(inputName) {
 		return nil
 	}
 	newText := stderr[max(0, newOffset-maxLibraryMessageBytes):]
@@ -162,12 +101,4 @@ func (c *Command) FindLibraryDamage(inputName string, stderr []byte, newOffset i
 		return newLibraryFailure("htslib")
 	}
 	return nil
-}
-
-// currentTime is an arithmetic expression, in microseconds.
-const currentTime = "10#0${EPOCHREALTIME//[^0-9]}"
-
-// formatStartTime returns an assignment for the TIME of a record.
-func formatStartTime(siteIndex int) string {
-	return fmt.Sprintf("_mb_start[%d]=%s", siteIndex, currentTime)
 }

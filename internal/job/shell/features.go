@@ -22,8 +22,8 @@ type features struct {
 	trapsErrors bool
 	// setsKeyword is set after set -k, which breaks each local of the prelude.
 	setsKeyword bool
-	// These are set if the command may use set -x, set +e, kill, jobs, alias, PIPESTATUS, lastpipe, trap or cd.
-	traces, disablesErrexit, killsJobs, listsJobs, definesAliases, readsStatuses, setsLastpipe, setsTraps, changesDirectory bool
+	// These are set if the command may use set -x, set +e, kill, jobs, alias, PIPESTATUS, lastpipe or trap.
+	traces, disablesErrexit, killsJobs, listsJobs, definesAliases, readsStatuses, setsLastpipe, setsTraps bool
 }
 
 // killPattern matches within a word, which may be the action of a trap or the operand of xargs.
@@ -63,8 +63,6 @@ func (f *features) addCall(words []string) {
 	case name == "trap":
 		f.setsTraps = true
 		f.trapsErrors = f.trapsErrors || slices.ContainsFunc(words, func(word string) bool { return strings.EqualFold(word, "ERR") })
-	case name == "cd" || name == "pushd":
-		f.changesDirectory = true
 	case name == "jobs":
 		f.listsJobs = true
 	case name == "alias":

@@ -12,8 +12,6 @@ for argument; do
   esac
 done
 case $name:" $* " in (*cat:*|*' -c'*|*' -'?c*|*' --stdout '*) [[ ! /dev/stdout -ef /dev/null ]] || checks=1;; esac
-# bgzip prints the messages of its library, which do not count for a check. See FindLibraryDamage.
-[[ $name != bgzip || ! $checks || ! $decompresses && " $* " != *' -'@(t|-test)' '* ]] || : >@CHECK_MARKER_PATH@
 [[ $decompresses && ! $checks && -e /dev/stdout ]] || exec -a "$name" @PROGRAM@ "$@"
 [[ -e /dev/stderr ]] || exec 2>/dev/null
 
@@ -80,18 +78,8 @@ is_empty_input=
   [[ ! $operand -ef $MOBULA_INPUT_FILE ]] || is_empty_input=1
 done
 
-if [[ $is_damaged || $is_empty_input ]]; then
-  pids=
-  for ((pid = $$; pid > 1; )); do
-    pids+=" $pid"
-    read -r line </proc/$pid/stat || break
-    # _mb_enter names a subshell of the command, which tests its own programs.
-    case $line in ("$pid (bash-$pid) "*) break;; (*'grep) '*) pids+=' grep';; esac
-    line=${line##*) ? } && pid=${line%% *}
-  done
-  [[ ! $is_damaged && $pids != *grep* ]] ||
-    printf 'damaged %s %s %s%s\0' "${EPOCHREALTIME/./}" $((status ? status : 1)) "$name" "$pids" >>@DAMAGE_PATH@
-fi
+[[ ! $is_empty_input || $(</proc/$PPID/comm) != *grep ]] || is_damaged=1
+[[ ! $is_damaged ]] || printf 'damaged %s 0 0 %s %s\0' $$ $((status ? status : 1)) "$name" >>@REPORT_PATH@
 # A caller may tell a signal from an exit status, as tar does for SIGPIPE.
 ((status <= 128 || status > 192)) || kill -$((status - 128)) $$
 exit "$status"

@@ -334,11 +334,11 @@ func (r *pipelineRun) runPrograms() {
 		position := len(r.statuses) + index
 		_, isLiteral := compileLiteral(r.script.source, r.statements[position].Cmd.(*syntax.CallExpr).Args[0])
 		isTested := r.isTested && position == len(r.statements)-1
-		r.require(status < cannotExecuteStatus || status == sigpipeStatus && !callsScript(programs[index].Arguments))
+		r.require(status < cannotExecuteStatus || status == sigpipeStatus)
 		if name := programs[index].Arguments[0]; status != 0 && (!isLiteral && r.isJudged || !StagePassed(name, status)) {
 			r.failureCount++
-			mayBeMonitored := slices.ContainsFunc(Decompressors, func(prefix string) bool { return strings.HasPrefix(path.Base(name), prefix) })
-			r.require((!r.isJudged || isTested && !StagePassed(name, 1)) && !mayBeMonitored)
+			// Nothing observes what a filter or a persistent process has failed on.
+			r.require((!r.isJudged || isTested && !isSearchProgram(name)) && !IsDecompressor(name))
 		}
 	}
 	if len(r.statements) == 1 {

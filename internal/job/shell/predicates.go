@@ -38,15 +38,12 @@ func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 		}
 		return predicateStage
 	}
-	isDecompressor := IsDecompressor(name)
 	switch {
 	case StagePassed(name, 1):
 		return searchStage
-	case isDecompressor && slices.ContainsFunc(arguments, isTestOption), name == "read",
+	case IsDecompressor(name) && slices.ContainsFunc(arguments, isTestOption), name == "read",
 		slices.Contains(fileProbes, name) && slices.ContainsFunc(redirects, isToNullDevice):
 		return checkStage
-	case isDecompressor:
-		return decompressorStage
 	case slices.Contains(predicates, name), slices.ContainsFunc(arguments, func(argument string) bool { return slices.Contains(predicateOptions[name], argument) }):
 		return predicateStage
 	}

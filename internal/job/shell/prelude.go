@@ -3,10 +3,12 @@ package shell
 import (
 	_ "embed"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 )
+
+// runMarkerPath and a shell's process ID name the file of addRunMarker.
+const runMarkerPath = "/dev/shm/.mobula-run-"
 
 //go:embed prelude.bash
 var preludeSource string
@@ -15,12 +17,12 @@ var predicatePatterns = "'" + strings.Join(predicates, "'|'") + "'"
 
 // foreignPrelude starts a function body. Another bash, which got the function from export -f or
 // declare -f, lacks the prelude and follows its own rules, so there the calls only keep $? and record a tested failure.
-var foreignPrelude = `_mb_judge() { case $((_mb_status=$?)):${2-}:${4-} in (0:*|12[67]:*|141:*) ;; (*:[13]:_mb_library) ` +
-	`case ${5##*/} in (*grep|rg|` + predicatePatterns + `) ;; (*) true >>` + CheckMarkerPath + `;; esac;; esac; return "$_mb_status"; }; ` +
+var foreignPrelude = `_mb_judge() { case $((_mb_status=$?)):${2-}:${4-} in (0:*:_mb_tested) ;; (*:[13]:_mb_tested|*:_mb_discarded) ` +
+	`printf '%s %s 0 1 %s p\0' "${4#_mb_}" "$BASHPID" "$_mb_status" 2>/dev/null >>` + ReportPath + `;; esac; return "$_mb_status"; }; ` +
 	`_mb_mark() { return; }; _mb_enter() { _mb_judge; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
 	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; "$@"; }; ` +
 	`_mb_run() { "$@"; }; _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
-	`_mb_is_negated() { false; }; _mb_end() { return; }; _mb_leave_job() { return; }; _mb_launch() { exec "$@"; }`
+	`_mb_is_negated() { false; }; _mb_add_job() { return; }; _mb_disable() { return; }; _mb_leave_job() { return; }; _mb_launch() { exec "$@"; }`
 
 // listPreludeParts returns the top-level commands of prelude.bash, each as one line.
 var listPreludeParts = sync.OnceValue(func() (parts []string) {
@@ -54,17 +56,9 @@ func buildPrelude(script string, functions []string) string {
 	}
 	return strings.NewReplacer(
 		"@REPORT_PATH@", ReportPath,
-		"@DAMAGE_PATH@", DamagePath,
-		"@CHECK_MARKER_PATH@", CheckMarkerPath,
-		"@WAIT_ERROR_PATH@", ReportPath+"-wait",
 		"@RUN_MARKER_PATH@", runMarkerPath,
-		"@JOB_SITE@", strconv.Itoa(jobSite),
-		"@JOB_END_SITE@", strconv.Itoa(jobEndSite),
-		"@JOB_STATUS_SITE@", strconv.Itoa(jobStatusSite),
 		"@PREDICATES@", predicatePatterns,
-		"@DECOMPRESSORS@", strings.Join(Decompressors, "|")+"|"+strings.Join(Decompressors, "-[0-9]*|")+"-[0-9]*",
 		"@SEARCH_PROGRAMS@", strings.Join(searchPrograms, "|"),
-		"@SCRIPT_RUNNERS@", strings.Join(slices.Concat(shellPrograms, scriptWrappers), "|"),
 		"@FUNCTIONS@", strings.Join(patterns, "|"),
 	).Replace(prelude)
 }

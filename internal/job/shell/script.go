@@ -44,6 +44,8 @@ type position struct {
 	isPiped bool
 	// handlesFailure is set in a branch that depends on whether a program failed. There, return 1 is no predicate's answer.
 	handlesFailure bool
+	// isDiscarded is set on the left side of || true, where a status of 0 and a failure have the same effect.
+	isDiscarded bool
 }
 
 // withTested returns the position of a statement that is not the last of the one at p.
@@ -85,12 +87,8 @@ type scriptBuilder struct {
 	// pipelinePositions has the index and the stage count of each program that its own subshell judges.
 	pipelinePositions map[*syntax.Stmt][2]int
 
-	// readAsset is Context.ReadAsset, and completeScripts has the results of isCompleteAtSIGPIPE.
-	readAsset       func(path string) string
-	completeScripts map[scriptSource]bool
-
 	features
-	hasHereDocument, testsDamage bool
+	hasHereDocument bool
 }
 
 type insertion struct {
@@ -99,18 +97,17 @@ type insertion struct {
 }
 
 // buildCommand returns the form that bash runs, or nil if its script would exceed maxScriptBytes.
-func buildCommand(parsed parsedCommand, context Context) *Command {
-	importsFunctions := slices.ContainsFunc(context.Environment, func(assignment string) bool {
+func buildCommand(parsed parsedCommand, environment []string) *Command {
+	importsFunctions := slices.ContainsFunc(environment, func(assignment string) bool {
 		return strings.HasPrefix(assignment, "BASH_ENV=") || strings.HasPrefix(assignment, "BASH_FUNC_")
 	})
 	source := parsed.source
 	b := &scriptBuilder{
-		parsedCommand: parsed, sites: []site{endSite: nil}, pipelinePositions: map[*syntax.Stmt][2]int{},
+		parsedCommand: parsed, sites: []site{mainSite: nil}, pipelinePositions: map[*syntax.Stmt][2]int{},
 		features: findFeatures(parsed, importsFunctions), hasHereDocument: strings.Contains(source, "<<"),
-		readAsset: context.ReadAsset, completeScripts: map[scriptSource]bool{},
 	}
 	b.addGroups(func() { b.addList(b.file.Stmts, position{tested: untested, isFinal: true}) })
-	b.insert(uint(len(source)), "; "+b.formatJobsEnd()+b.formatUnlessZero("$?", "_mb_leave"+keepStatus))
+	b.insert(uint(len(source)), "; "+b.formatUnlessZero("$?", "_mb_leave"+keepStatus))
 
 	if b.isTooLarge() {
 		return nil
@@ -130,9 +127,7 @@ func buildCommand(parsed parsedCommand, context Context) *Command {
 	if text += script.String(); len(text) > maxScriptBytes {
 		return nil
 	}
-	stages, _ := flattenPipeline(b.file.Stmts[0])
-	scriptIndex := slices.IndexFunc(stages, func(stage *syntax.Stmt) bool { return b.planStage(stage).kind == scriptStage })
-	return &Command{bashArguments: buildBashArguments(text), sites: b.sites, testsDamage: b.testsDamage, scriptIndex: scriptIndex}
+	return &Command{bashArguments: buildBashArguments(text), sites: b.sites}
 }
 
 // addGroups puts the command's statements into groups. After an expansion error such as $((1/0)), bash goes on with the next line, but in
@@ -147,7 +142,7 @@ func (b *scriptBuilder) addGroups(addContents func()) {
 		changesParser = changesParser || b.callsBuiltin(statement, parserBuiltins...)
 		if changesParser && strings.Contains(strings.ReplaceAll(b.source[getEndOffset(statement):next], "\\\n", ""), "\n") {
 			groupEnds, changesParser = append(groupEnds, statement), false
-			failure := fmt.Sprintf("_mb_report %d 0 1; builtin exit 1", b.addSite(siteStage{name: "command"}))
+			failure := fmt.Sprintf("_mb_report failed %d 0 1; builtin exit 1", b.addSite(siteStage{name: "command"}))
 			b.insert(next, fmt.Sprintf("case ${_mb_groups[%d]-} in ('') %s;; (*) ", len(groupEnds), b.formatCall(failure)))
 		}
 	}
@@ -166,14 +161,6 @@ func (b *scriptBuilder) addGroups(addContents func()) {
 		closer = "esac"
 	}
 	b.insert(uint(len(b.source)), "\n"+closer)
-}
-
-// formatJobsEnd returns what precedes a shell's end, to judge the jobs that the command may kill.
-func (b *scriptBuilder) formatJobsEnd() string {
-	if !b.killsJobs {
-		return ""
-	}
-	return b.formatCall("_mb_end"+keepStatus) + "; "
 }
 
 func (b *scriptBuilder) avoidsCase() bool { return b.arithmeticDepth+b.listedJobDepth > 0 }
@@ -341,7 +328,9 @@ func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 		if command.Op == syntax.AndStmt {
 			b.addForeground(command.X, at.withPredicateTested())
 		} else {
-			b.addForeground(command.X, at.withTested(alwaysTested))
+			left, right := at.withTested(alwaysTested), b.source[command.Y.Pos().Offset():getEndOffset(command.Y)]
+			left.isDiscarded = right == "true" || right == ":"
+			b.addForeground(command.X, left)
 			at.handlesFailure = at.handlesFailure || at.isInFunction && !b.isQuestion(command.X)
 		}
 		b.addForeground(command.Y, at)
@@ -377,9 +366,9 @@ func (b *scriptBuilder) addStageSubshell(start, end uint, stages []*syntax.Stmt,
 	})
 }
 
-// addKillableShell wraps the text of a background job that the command may kill. Its parent or the runner judges its status.
+// addKillableShell wraps the text of a background job that the command may kill. The Checker observes its status.
 func (b *scriptBuilder) addKillableShell(start, end uint, addContents func(position)) {
-	b.addShell(start, end, endSite, untested, addContents)
+	b.addShell(start, end, mainSite, untested, addContents)
 }
 
 func (b *scriptBuilder) addShell(start, end uint, siteIndex int, tested string, addContents func(position)) {
@@ -387,14 +376,14 @@ func (b *scriptBuilder) addShell(start, end uint, siteIndex int, tested string, 
 		return
 	}
 	entry, leave, inner := fmt.Sprintf(`_mb_enter %d %s "$_"%s`, siteIndex, tested, keepStatus), "_mb_leave", position{tested: tested, isFinal: true}
-	if siteIndex == endSite {
+	if siteIndex == mainSite {
 		leave, inner.isFinal = "_mb_leave_job", false
 	}
 	if b.readsStatuses && (len(b.functions) > 0 || strings.Contains(b.source[start:end], "PIPESTATUS")) {
 		entry += "; " + b.formatAnyStatusRestore()
 	}
 	prefix, suffix := b.formatGroup(start, end)
-	suffix += "; " + b.formatJobsEnd() + b.formatUnlessZero("$?", leave+keepStatus) + "; }"
+	suffix += "; " + b.formatUnlessZero("$?", leave+keepStatus) + "; }"
 	b.wrap(start, end, "{ "+b.formatCall(entry)+"; "+prefix, suffix, func() { addContents(inner) })
 }
 

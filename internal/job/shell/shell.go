@@ -6,7 +6,9 @@
 // Interpret runs some other commands without a shell, if they succeed.
 // Whatever this package cannot reproduce exactly is left to bash.
 //
-// A Command is immutable and safe for concurrent use. The package does no I/O.
+// A Checker decides the task's success from the script's records and from its processes, which package trace observes.
+//
+// A Command is immutable and safe for concurrent use.
 package shell
 
 import (
@@ -30,14 +32,10 @@ const (
 type Command struct {
 	bashArguments []string
 	sites         []site
-	// testsDamage is set if the command may run a program after set +e, which tests all damage.
-	testsDamage bool
 	// script is nil unless the parser reads the command exactly as bash does.
 	script *Script
 	// pipeline is nil unless the command is one pipeline of programs.
 	pipeline []*syntax.Stmt
-	// scriptIndex is that of the first scriptStage in the first pipeline, or -1.
-	scriptIndex int
 }
 
 // Validate reports why command cannot run: it is empty, too long or not valid bash.
@@ -47,18 +45,10 @@ func Validate(command string) error {
 }
 
 // Parse parses a command. It fails exactly when Validate does.
-func Parse(command string) (*Command, error) { return ParseWithContext(command, Context{}) }
+func Parse(command string) (*Command, error) { return ParseWithEnvironment(command, nil) }
 
-// Context is what is known of the tasks that will run a command.
-type Context struct {
-	// Environment has NAME=VALUE pairs, which may define functions.
-	Environment []string
-	// ReadAsset, if set, returns the text of a file that no task can change, or "". A relative path starts at the working directory.
-	ReadAsset func(path string) string
-}
-
-// ParseWithContext is Parse with a context.
-func ParseWithContext(command string, context Context) (*Command, error) {
+// ParseWithEnvironment is Parse for tasks with these NAME=VALUE pairs, which may define functions.
+func ParseWithEnvironment(command string, environment []string) (*Command, error) {
 	if len(command) > MaxCommandBytes {
 		return nil, fmt.Errorf("command has %d bytes, and the limit is %d: pass a script as an asset", len(command), MaxCommandBytes)
 	}
@@ -88,7 +78,7 @@ func ParseWithContext(command string, context Context) (*Command, error) {
 	if findFeatures(parsed, false).setsKeyword {
 		return nil, errors.New("command uses set -k, which only a script may use: write each assignment before its program")
 	}
-	result := buildCommand(parsed, context)
+	result := buildCommand(parsed, environment)
 	if result == nil {
 		return nil, fmt.Errorf("command has too many statements: with their checks it exceeds %d bytes; pass a script as an asset", maxScriptBytes)
 	}
@@ -97,9 +87,6 @@ func ParseWithContext(command string, context Context) (*Command, error) {
 	}
 	if result.script != nil {
 		result.pipeline = findDirectPipeline(result.script)
-	}
-	if result.scriptIndex >= 0 && result.scriptIndex < len(result.pipeline)-1 {
-		result.pipeline = nil // A subshell must judge that stage.
 	}
 	return result, nil
 }

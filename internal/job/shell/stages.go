@@ -19,12 +19,6 @@ const (
 	// predicateStage answers no with status 1, and checkStage with any but 126 and 127. See testedIfPredicate.
 	predicateStage stageKind = 'q'
 	checkStage     stageKind = 't'
-	// decompressorStage reports damage with its status. Status 1 of any other stage may be that of a grep in a script.
-	decompressorStage stageKind = 'd'
-	// scriptStage passes with the status of SIGPIPE only if its output has lost its reader.
-	scriptStage stageKind = 'h'
-	// pipedScriptStage is a scriptStage in a subshell of its own. The pipeline judges its other statuses.
-	pipedScriptStage stageKind = 'i'
 	// launchedStage is a grep in a killable job, which passes with status 1 only after _mb_launch.
 	launchedStage stageKind = 'l'
 	// contentsStage passes with any status, because its contents are judged.
@@ -41,10 +35,6 @@ type stagePlan struct {
 	kind stageKind
 	// nameWord expands to the program, if only the running command can tell whether that is a grep or a function.
 	nameWord string
-	// outputWord expands to the file to which a scriptStage redirects its stdout.
-	outputWord string
-	// binaryWord expands to the program of a scriptStage whose SIGPIPE may come from a FIFO or a >(...) argument. That passes if it is a binary.
-	binaryWord string
 	// functionBit is set if the name is that of a function of the command. See _mb_called.
 	functionBit int
 	// requiredBit is the bit of _mb_called without which the stage never ran, or 0.
@@ -55,10 +45,8 @@ type stagePlan struct {
 	runsShellCode bool
 	// mayBeImported is set if the stage may call a function that the command's text does not define.
 	mayBeImported bool
-	// mayDecompress is set if the stage may start a program, other than by the command's own text.
-	mayDecompress bool
-	// mayTestLibrary is set if a tested failure of the stage may come from damage that a library has found.
-	mayTestLibrary bool
+	// mayFork is set if the stage may start a program, other than by the command's own text.
+	mayFork bool
 }
 
 // runBit is the bit of _mb_called that _mb_run sets.
@@ -123,29 +111,24 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 		name, isLiteral = text, true
 	}
 	isProgram := !isLiteral || !isBuiltin(name)
-	plan := stagePlan{name: name, kind: programStage, mayBeImported: mayBeFunction && b.importsFunctions && isProgram, mayDecompress: isProgram}
+	plan := stagePlan{name: name, kind: programStage, mayBeImported: mayBeFunction && b.importsFunctions && isProgram, mayFork: isProgram}
 	switch {
 	case !isLiteral:
 		plan.name, plan.runsShellCode = text, mayBeFunction && len(b.functions) > 0
 		if b.isPure(words[0]) {
 			plan.nameWord = text + " " + b.formatNextName(words[1:])
 		}
-		return b.planScript(plan, stage)
 	case mayBeFunction && slices.Contains(b.functions, name):
-		plan.nameWord, plan.functionBit, plan.runsShellCode, plan.mayDecompress = text, b.getFunctionBit(name), true, false
+		plan.nameWord, plan.functionBit, plan.runsShellCode, plan.mayFork = text, b.getFunctionBit(name), true, false
 	case slices.Contains(evaluators, name):
-		if plan.runsShellCode, plan.mayDecompress = true, true; name == "eval" && callsScript(b.listLiterals(words)) {
-			return b.planScript(plan, stage)
-		}
+		plan.runsShellCode, plan.mayFork = true, true
 	case name == "wait" && b.killsJobs:
 		plan.kind = contentsStage
 	case name == "wait":
 		plan.kind = subshellStage
 	default:
 		literals := append([]string{name}, b.listLiterals(words[1:])...)
-		if plan.kind = classifyCall(b.restoreOptions(literals, words), stage.Redirs); plan.kind == programStage && callsScript(literals) && !b.isCompleteAtSIGPIPE(literals) {
-			return b.planScript(plan, stage)
-		}
+		plan.kind = classifyCall(b.restoreOptions(literals, words), stage.Redirs)
 	}
 	return plan
 }
@@ -176,7 +159,7 @@ func (b *scriptBuilder) isPure(word *syntax.Word) bool {
 }
 
 // addPipeline adds a pipeline of several stages. A stage with shell code is a subshell that judges itself.
-// So is one that must show that it ran, and a script that writes to a later stage.
+// So is one that must show that it ran.
 func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 	plans := make([]stagePlan, len(stages))
 	getTested := func(index int) string {
@@ -190,9 +173,7 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 		if _, isCall := stage.Cmd.(*syntax.CallExpr); plan.runsShellCode {
 			plan = stagePlan{name: "subshell", kind: subshellStage, runsShellCode: true}
 		} else if isCall && plan.mayPassWithStatusOne(getTested(index)) && mayFailToStart(stage) {
-			plan.kind, plan.nameWord, plan.mayDecompress, b.pipelinePositions[stage] = subshellStage, "", false, [2]int{index, len(stages)}
-		} else if plan.kind == scriptStage && index < len(stages)-1 {
-			plan.kind, plan.outputWord, b.pipelinePositions[stage] = programStage, "", [2]int{index, len(stages)}
+			plan.kind, plan.nameWord, plan.mayFork, b.pipelinePositions[stage] = subshellStage, "", false, [2]int{index, len(stages)}
 		}
 		plans[index] = plan
 	}
@@ -222,7 +203,7 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 }
 
 // addKillableJob adds a background pipeline whose last stage is a program or a subshell, which $! must name if the command
-// signals it. So that stage is judged by _mb_reap. It reports whether the statement is such a pipeline.
+// signals it. So that stage is left to the Checker. It reports whether the statement is such a pipeline.
 func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
 	stages, _ := flattenPipeline(statement)
 	last := stages[len(stages)-1]
@@ -241,17 +222,18 @@ func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
 		plan.kind = launchedStage
 		b.insert(call.Args[0].Pos().Offset(), "_mb_launch ")
 	}
-	if plan.kind == scriptStage && (mayCreateFIFO(b.source) || strings.HasPrefix(plan.outputWord, "/dev/")) {
-		plan.kind = programStage // _mb_reap sees only the shell's stdout.
-	}
 	b.addSubstitutions(last, position{tested: untested})
 	b.registerJob(statement, plan.kind, siteStage{name: plan.name, start: getStartOffset(last), end: getEndOffset(last)})
 	return true
 }
 
-// registerJob adds the background statement's process to _mb_jobs.
+// registerJob reports the background statement's process to the Checker.
 func (b *scriptBuilder) registerJob(statement *syntax.Stmt, kind stageKind, stage siteStage) {
-	b.insert(statement.Semicolon.Offset()+1, " "+b.formatCall(fmt.Sprintf("case ${_mb_jobs[$!]:=%c %d} in esac", kind, b.addSite(stage)))+"; ")
+	call := fmt.Sprintf(`_mb_add_job %d %c "$_"`, b.addSite(stage), kind)
+	if b.readsStatuses && !b.isTooLarge() {
+		call += "; " + b.formatAnyStatusRestore()
+	}
+	b.insert(statement.Semicolon.Offset()+1, " "+b.formatCall(call)+"; ")
 }
 
 // addCommand adds a pipeline of one stage.
@@ -260,9 +242,6 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 	addContents := func() { b.addContents(stage, at) }
 	call, _ := stage.Cmd.(*syntax.CallExpr)
 	isCall := call != nil && len(call.Args) > 0
-	if _, isPiped := b.pipelinePositions[stage]; isPiped && plan.kind == scriptStage && plan.nameWord == "" {
-		plan.kind = pipedScriptStage
-	}
 	if isCall && plan.mayPassWithStatusOne(at.tested) && slices.ContainsFunc(stage.Redirs, mayRedirectionFail) {
 		plan.requiredBit = cmp.Or(plan.functionBit, runBit)
 	}
@@ -366,18 +345,18 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 			plan.kind = predicateStage
 		}
 		b.wrap(start, end, prefix, suffix+repetition+"; }", func() { addJudged(at.withTested(testedByCaller), rename) })
-	case name == "exit" && (b.setsTraps || b.killsJobs):
+	case name == "exit" && b.setsTraps:
 		// Code that the command imports may have replaced the trap of _mb_enter.
 		calls := "_mb_abort $?" + keepStatus
 		if isFailingExit(call) {
 			calls += "; _mb_revoke" + keepStatus
 		}
-		b.wrap(start, end, prefix, suffix+b.formatJobsEnd()+b.formatCall(calls)+"; "+repetition+"; }", rename)
+		b.wrap(start, end, prefix, suffix+b.formatCall(calls)+"; "+repetition+"; }", rename)
 	case name == "return" || name == "exit" || name == "break" || name == "continue":
 		addSubstitutions()
 	case name == "exec" && len(words) > 1:
 		plan.mayBeImported, plan.hasRunMarker = false, plan.requiredBit != 0
-		b.wrap(start, end, "{ ", keepStatus+"; "+b.formatJobsEnd()+"_mb_replaced; }", func() {
+		b.wrap(start, end, "{ ", keepStatus+"; _mb_replaced; }", func() {
 			addJudged(at.withTested(`"${_mb_subshell[_mb_current]-0}"`), func() {
 				if plan.hasRunMarker {
 					addSubstitutions = func() { b.addRunMarker(stage, at) }
@@ -391,11 +370,7 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 			b.insert(words[0].End().Offset(), " "+at.tested+" wait")
 		})
 	case literals[0] == "trap":
-		var lastCommand string
-		if b.killsJobs {
-			lastCommand = "{ _mb_end last" + keepStatus + "; } 2>/dev/null"
-		}
-		chain := fmt.Sprintf(`_mb_chain '{ _mb_abort $?%s; } 2>/dev/null; ' '%s' "$_"%[1]s`, keepStatus, lastCommand)
+		chain := fmt.Sprintf(`_mb_chain '{ _mb_abort $?%s; } 2>/dev/null; ' "$_"%[1]s`, keepStatus)
 		b.wrap(start, end, "{ ", "; "+b.formatCall(chain)+"; }", func() {
 			addJudged(at, func() {
 				b.addTrapExits(words[len(words)-len(literals)+1:])
@@ -404,6 +379,9 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 		})
 	case errexitSign != 0:
 		prefix, suffix := b.formatAssignment(fmt.Sprint("_mb_off=", convertBoolean(errexitSign == '+')))
+		if errexitSign == '+' {
+			prefix += b.formatCall(`_mb_disable "$_"`+keepStatus) + "; "
+		}
 		b.wrap(start, end, prefix, suffix, func() { addJudged(at, addSubstitutions) })
 	default:
 		return false
@@ -417,7 +395,7 @@ func (b *scriptBuilder) formatExecReturn(words []*syntax.Word) string {
 	if program := b.listLiterals(words)[1]; program != "" && program[0] != '-' {
 		return ""
 	}
-	return fmt.Sprintf(" && _mb_report %d 0 1", b.addSite(siteStage{name: "exec, whose arguments name no program,"}))
+	return fmt.Sprintf(" && _mb_report failed %d 0 1", b.addSite(siteStage{name: "exec, whose arguments name no program,"}))
 }
 
 // isFailingExit reports whether call is exit with a literal status other than 0.
@@ -458,22 +436,19 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 		assignments = append(assignments, "_mb_called["+callDepth+"+1]=0")
 	}
 	if first.hasRunMarker {
-		assignments = append(assignments, "_mb_marker[0]=BASHPID", "_mb_marker[1]="+currentTime)
+		assignments = append(assignments, "_mb_marker[0]=BASHPID", "_mb_marker[1]=10#0${EPOCHREALTIME//[^0-9]}")
 		check.statuses += "$((!_mb_called[" + callDepth + "+1]))" // The judge removes the file.
 	}
-	// The command tests the damage that a failed stage has found, and all damage after set +e.
-	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayDecompress })
-	mayTestDamage := mayBeOff || last.mayDecompress && last.kind != searchStage && at.tested != untested && at.tested != testedIfPredicate
-	b.testsDamage = b.testsDamage || mayBeOff
-	plans[len(plans)-1].mayTestLibrary = mayTestDamage && last.kind != predicateStage && (last.kind != checkStage || IsDecompressor(last.name)) && !isPlainUtility(last.name)
-	if len(stages) > 1 || first.kind != contentsStage && (at.tested != alwaysTested || first.kind == searchStage || mayTestDamage) {
+	// The Checker must know of each tested failure of a program, and of each program after set +e.
+	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayFork })
+	if len(stages) > 1 || first.kind != contentsStage && (at.tested != alwaysTested || first.kind == searchStage || first.mayFork) {
 		check.judge, check.quietJudge = b.formatJudge(stages, plans, at)
-		if mayTestDamage {
-			assignments = append(assignments, formatStartTime(len(b.sites)-1))
-		}
 	}
 	if mayBeOff {
 		check.statuses += "${_mb_off-}"
+	}
+	if at.isDiscarded && last.mayFork {
+		check.statuses += "1"
 	}
 
 	// As a condition, the pipeline is judged before set -e can end the shell. But bash ignores set -e inside a condition.
@@ -569,19 +544,11 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 	var entry site
 	for index, plan := range plans {
 		entry = append(entry, siteStage{name: plan.name, start: getStartOffset(stages[index]), end: getEndOffset(stages[index]), position: b.pipelinePositions[stages[index]]})
-		entry[index].precedesAnd = at.tested == testedIfPredicate && index == len(plans)-1 && plan.mayDecompress && (plan.kind == programStage || plan.kind == scriptStage)
+		entry[index].precedesAnd = at.tested == testedIfPredicate && index == len(plans)-1 &&
+			plan.mayFork && plan.kind == programStage && !IsDecompressor(plan.name)
 		kinds += string(plan.kind)
 		if plan.nameWord != "" {
 			markers += fmt.Sprintf(" _mb_name=%d %s", index, plan.nameWord)
-		}
-		if plan.outputWord != "" {
-			markers += fmt.Sprintf(" _mb_output=%d %s", index, plan.outputWord)
-		}
-		if plan.binaryWord != "" {
-			markers += fmt.Sprintf(" _mb_binary=%d %s", index, plan.binaryWord)
-		}
-		if plan.mayTestLibrary {
-			markers = " _mb_library " + cmp.Or(plan.nameWord, "''") + markers
 		}
 		if plan.hasRunMarker {
 			markers += " _mb_marked"
@@ -589,6 +556,11 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 		if plan.requiredBit != 0 {
 			markers += fmt.Sprint(" _mb_requires=", plan.requiredBit)
 		}
+	}
+	if last := plans[len(plans)-1]; last.mayFork && at.isDiscarded {
+		markers = " _mb_discarded" + markers
+	} else if last.mayFork && at.tested != untested && at.tested != testedIfPredicate {
+		markers = " _mb_tested" + markers
 	}
 	if at.isFinal {
 		kinds += "."

@@ -1,0 +1,144 @@
+// Package trace observes the creation and the end of a process's descendants at any depth, with ptrace.
+//
+// A tracee stops at a fork, at a signal and at its exit, and never at a system call. Each signal is passed on unchanged,
+// so a program that handles SIGSEGV itself, as a JVM does, is unaffected. See journal/process-tracing.md.
+package trace
+
+import (
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT
+
+// Observer receives the events of processes, not of threads. The process cannot continue until a method returns.
+type Observer interface {
+	// AddFork precedes all other events of pid.
+	AddFork(parentPID, pid int)
+	// InspectFailure is called while a process that is about to end with a non-zero status still has its descriptors.
+	// It is called at most once for a process, and may be skipped after SIGKILL.
+	InspectFailure(pid int, process Process, status unix.WaitStatus)
+	// AddExit precedes the return of the parent's wait call.
+	AddExit(pid int, status unix.WaitStatus)
+}
+
+// Tracer must be used from one locked thread.
+type Tracer struct {
+	observer Observer
+	key      uint64
+	threads  map[int]*thread
+}
+
+type thread struct {
+	// pid is the ID of the thread group.
+	pid int
+	// precedesForkEvent is set if the thread's first stop was reported before the fork event of its creator.
+	precedesForkEvent bool
+	// isInspected is set in the group's leader.
+	isInspected, hasEnded bool
+}
+
+// NewTracer returns a tracer that passes key as the fifth argument of each ptrace call, which a seccomp filter can check.
+func NewTracer(observer Observer, key uint64) *Tracer {
+	return &Tracer{observer: observer, key: key, threads: map[int]*thread{}}
+}
+
+// Attach starts to trace a process that has neither threads nor children yet.
+func (t *Tracer) Attach(pid int) error {
+	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(pid), 0, options, uintptr(t.key), 0); errno != 0 {
+		return fmt.Errorf("trace process %d: %w", pid, errno)
+	}
+	t.threads[pid] = &thread{pid: pid}
+	return nil
+}
+
+// HandleStatus takes each result of wait4 with __WALL. It resumes a tracee that has stopped.
+func (t *Tracer) HandleStatus(threadID int, status unix.WaitStatus) {
+	if status.Stopped() {
+		t.handleStop(threadID, status)
+		return
+	}
+	// An orphan can be reported twice: to the tracer, and to the same process as its new parent.
+	ended := t.threads[threadID]
+	if ended == nil || ended.hasEnded {
+		return
+	}
+	if ended.hasEnded = true; !ended.precedesForkEvent {
+		delete(t.threads, threadID)
+	}
+	if ended.pid == threadID {
+		t.observer.AddExit(threadID, status)
+	}
+}
+
+func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
+	if known := t.threads[threadID]; known == nil || known.hasEnded {
+		t.addThread(threadID, 0).precedesForkEvent = true
+	}
+	pid, request, signal := t.threads[threadID].pid, unix.PTRACE_CONT, unix.Signal(0)
+	switch event := int(status >> 16); event {
+	case 0:
+		signal = status.StopSignal()
+	case unix.PTRACE_EVENT_STOP:
+		if status.StopSignal() != unix.SIGTRAP {
+			request = unix.PTRACE_LISTEN // The process stays stopped until SIGCONT.
+		}
+	case unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK:
+		t.handleFork(t.getEventMessage(threadID), pid)
+	case unix.PTRACE_EVENT_CLONE:
+		t.handleFork(t.getEventMessage(threadID), 0)
+	case unix.PTRACE_EVENT_EXIT:
+		exitStatus := unix.WaitStatus(t.getEventMessage(threadID))
+		if leader := t.threads[pid]; exitStatus != 0 && leader != nil && !leader.isInspected {
+			leader.isInspected = true
+			t.observer.InspectFailure(pid, newProcess(pid, threadID), exitStatus)
+		}
+	}
+	// This fails only if SIGKILL has already resumed the tracee.
+	_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(threadID), 0, uintptr(signal), uintptr(t.key), 0)
+}
+
+// getEventMessage returns 0 if SIGKILL has resumed the tracee.
+func (t *Tracer) getEventMessage(threadID int) int {
+	var message uint64
+	_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GETEVENTMSG, uintptr(threadID), 0, uintptr(unsafe.Pointer(&message)), uintptr(t.key), 0)
+	return int(message)
+}
+
+// handleFork takes the arguments of addThread.
+func (t *Tracer) handleFork(threadID, parentPID int) {
+	switch created := t.threads[threadID]; {
+	case threadID == 0:
+	case created == nil || !created.precedesForkEvent:
+		t.addThread(threadID, parentPID)
+	case created.hasEnded:
+		delete(t.threads, threadID)
+	default:
+		created.precedesForkEvent = false
+	}
+}
+
+// addThread adds a child process of parentPID. If that is 0, /proc tells whether threadID is a process, and its parent.
+func (t *Tracer) addThread(threadID, parentPID int) *thread {
+	created := &thread{pid: threadID}
+	if parentPID == 0 {
+		status, _ := os.ReadFile("/proc/" + strconv.Itoa(threadID) + "/status")
+		created.pid, parentPID = parseStatusField(string(status), "Tgid"), parseStatusField(string(status), "PPid")
+	}
+	if t.threads[threadID] = created; created.pid == threadID {
+		t.observer.AddFork(parentPID, threadID)
+	}
+	return created
+}
+
+func parseStatusField(status, name string) int {
+	_, rest, _ := strings.Cut(status, "\n"+name+":\t")
+	text, _, _ := strings.Cut(rest, "\n")
+	value, _ := strconv.Atoi(text)
+	return value
+}
