@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 )
 
@@ -34,7 +35,7 @@ func TestJobWhosePinsAreLostFails(t *testing.T) {
 }
 
 // The scheduler outlives the restore, and has counted results that the shards no longer have.
-func TestResultsThatARestoreHasLostAreProducedAgain(t *testing.T) {
+func TestRestoreEndsARunningJobWhoseResultsCanBeReused(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
 	numbers := f.putNumbers(60)
@@ -63,5 +64,8 @@ func TestResultsThatARestoreHasLostAreProducedAgain(t *testing.T) {
 		status, err := f.jobs.GetStatus(ctx, f.user, id, 0)
 		return err == nil && status.State != api.JobRunning
 	})
-	f.requireOneOutputPerInput(id, numbers)
+	require.Contains(t, []jobpb.State{jobpb.State_STATE_FAILED, jobpb.State_STATE_CANCELLED}, f.getRecord(id).State)
+	spec := f.newSpec(mapPhase(randomOutput))
+	spec.Reuse = id
+	f.requireOneOutputPerInput(f.submitJob(spec), numbers)
 }

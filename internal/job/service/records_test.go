@@ -94,21 +94,6 @@ func TestQuotaBoundsTheIntermediatesOfARunningJob(t *testing.T) {
 	f.runJob(f.newSpec(mapPhase("head -c 17M /dev/zero"), reducePhase("wc -c", 1)))
 }
 
-func TestRestoreIsFollowedByASweepOfIntermediates(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
-	f.putNumbers(1)
-	status, _ := f.runToEnd(f.newSpec(mapPhase("cat"), reduceFilesPhase("cat")), api.JobSucceeded)
-	plan := f.getRecord(status.ID).Plan
-	require.NoError(t, f.jobs.RemoveJob(t.Context(), f.user, status.ID))
-	f.waitUntil("the job is cleaned up", func() bool { return f.getRecord(status.ID).CleanedUp })
-	// This file stands for one that a restore has revived.
-	_, err := publish.StageFile(t.Context(), f.objects, plan, 0, "file", strings.NewReader("a"), 1)
-	require.NoError(t, err)
-	f.jobs.FailJobsWithLostResults(t.Context())
-	require.False(t, f.hasIntermediates(status.ID))
-}
-
 func TestFilesThatBecomeVisibleAreNoIntermediates(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))

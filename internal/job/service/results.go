@@ -55,7 +55,8 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 			return err
 		}
 		if expected := CountTasks(record, stage); job.HasEnded(record) && rowCount != expected {
-			return rpc.Errorf(rpc.Conflict, "stage %d of job %s has %d results, expected %d; the job may have been removed", stage, id, rowCount, expected)
+			cause := cmp.Or(record.Error, "the job may have been removed")
+			return rpc.Errorf(rpc.Conflict, "stage %d of job %s has %d results, expected %d; %s", stage, id, rowCount, expected, cause)
 		}
 	}
 	return nil
