@@ -14,6 +14,7 @@ const (
 const (
 	CodeInvalidRequest     = "InvalidRequest"
 	CodeAccessDenied       = "AccessDenied"
+	CodeQuotaExceeded      = "QuotaExceeded"
 	CodeNotFound           = "NotFound"
 	CodeNoSuchBucket       = "NoSuchBucket"
 	CodeNoSuchKey          = "NoSuchKey"

@@ -13,7 +13,7 @@ func newAdminCommand() *cobra.Command {
 		newAdminFsckCommand(), newAdminGCCommand(), newAdminAuditCommand(), newAdminCPUCommand(),
 		newAdminBackupCommand(), newAdminReleaseBackupCommand(), newAdminRestoreCommand(), newAdminSalvageCommand(),
 		newGroupCommand("user", "Manage users", newUserAddCommand(), newUserListCommand(), newUserRemoveCommand()),
-		newKeyCommand(), newUserGroupCommand(), newGrantCommand(), newQuotaCommand(),
+		newKeyCommand(), newUserGroupCommand(), newGrantCommand(), newQuotaCommand(), newSettingsCommand(),
 	)
 }
 

@@ -47,6 +47,7 @@ func newRootCommand() *cobra.Command {
 		newRunCommand(),
 		newJobCommand(),
 		newShellCommand(),
+		newImageCommand(),
 		newAdminCommand(),
 		newDevCommand(),
 		newDemoCommand(),

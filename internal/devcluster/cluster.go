@@ -99,6 +99,9 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	if err == nil {
 		err = c.WaitUntilReady(ctx)
 	}
+	if err == nil {
+		err = c.ensureDefaultImage(ctx)
+	}
 	if err != nil && (isNew || c.attached) {
 		return nil, errors.Join(err, c.Kill(context.WithoutCancel(ctx), sites...), c.signalProcesses(syscall.SIGKILL, linkProcessName))
 	}

@@ -119,6 +119,9 @@ func (h *handler) changeAccess(c *call, d *directory, change *clusterpb.AccessCh
 func (h *handler) deleteUser(c *call) error {
 	d := h.openDirectory(c)
 	user := d.resolveUser(c.PathValue("user"))
+	if d.err == nil {
+		d.err = h.images.CheckOwnsNoImage(c.Context(), user)
+	}
 	if name := c.URL.Query().Get("transfer_to"); name != "" {
 		transfer := &clusterpb.UserTransfer{UserId: user.GetId(), NewOwnerId: d.resolveUser(name).GetId()}
 		return h.changeAccess(c, d, &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_TransferAndDeleteUser{TransferAndDeleteUser: transfer}})

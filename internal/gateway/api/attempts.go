@@ -12,7 +12,10 @@ import (
 
 // mapPathPrefixes start the paths whose writes are commands of the control group. The others need no fence or cannot have
 // one: a submission has a token, a job's or shell's ID is never reused, and a site's removal must work without a quorum.
-var mapPathPrefixes = []string{"admin/users", "admin/groups", "admin/quotas", "admin/nodes/", "admin/buckets/", "keys", "grants"}
+var mapPathPrefixes = []string{
+	"admin/users", "admin/groups", "admin/quotas", "admin/nodes/", "admin/buckets/", "keys", "grants",
+	"admin/settings/", "images/shares",
+}
 
 func (r *route) changesMap() bool {
 	return r.method != http.MethodGet && slices.ContainsFunc(mapPathPrefixes, func(prefix string) bool { return strings.HasPrefix(r.path, prefix) })

@@ -25,6 +25,8 @@ func classifyError(err error) (status int, code string) {
 		return http.StatusBadRequest, api.CodeInvalidRequest
 	case rpcCode == rpc.Denied:
 		return http.StatusForbidden, api.CodeAccessDenied
+	case errors.Is(err, object.ErrQuotaExceeded):
+		return http.StatusForbidden, api.CodeQuotaExceeded
 	case errors.Is(err, object.ErrNoSuchBucket):
 		return http.StatusNotFound, api.CodeNoSuchBucket
 	case errors.Is(err, metadata.ErrNoSuchKey):

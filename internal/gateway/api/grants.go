@@ -61,6 +61,9 @@ func (h *handler) listGrants(c *call) (*api.GrantList, error) {
 		selectedID = d.resolveBucket(name).GetId()
 	}
 	for _, grant := range d.ListGrants(func(bucketID, granteeID uint64) bool {
+		if cluster.IsImageBucket(bucketID) {
+			return false // The list of images has these.
+		}
 		return (selectedID == 0 || bucketID == selectedID) && (cluster.IsBucketManager(c.user, d.GetBucketByID(bucketID)) || d.IsGrantee(c.user.Id, granteeID))
 	}) {
 		list.Grants = append(list.Grants, api.Grant{

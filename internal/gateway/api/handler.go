@@ -20,6 +20,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
+	"github.com/mobula-store/mobula/internal/job/imagestore"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
@@ -38,6 +39,7 @@ type handler struct {
 	authenticator *auth.Authenticator
 	objects       *object.Service
 	jobs          *service.Service
+	images        *imagestore.Store
 	administrator *topology.Administrator
 	recovery      *recovery.Service
 	admission     *admission.Controller
@@ -79,7 +81,7 @@ func (c *call) beginDeadline(routePath string) {
 }
 
 func (h *handler) listRoutes() []route {
-	return slices.Concat(h.listAccessRoutes(), h.listBackupRoutes(), []route{
+	return slices.Concat(h.listAccessRoutes(), h.listBackupRoutes(), h.listImageRoutes(), h.listSettingRoutes(), []route{
 		{"GET", "stat", accessUser, withReply(h.statObject)},
 		{"PUT", "user-bucket", accessUser, withReply(h.ensureUserBucket)},
 		{"POST", "dry-run", accessUser, withBody(maxSpecBytes, h.dryRunJob)},
@@ -122,6 +124,7 @@ func (h *handler) listRoutes() []route {
 func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs *service.Service, limits *admission.Controller, logger *slog.Logger) http.Handler {
 	h := &handler{authenticator: authenticator, objects: objects, jobs: jobs, administrator: topology.NewAdministrator(objects), admission: limits, logger: logger}
 	h.recovery = recovery.NewService(objects, h.administrator)
+	h.images = imagestore.New(objects, logger)
 	mux := http.NewServeMux()
 	for _, route := range h.listRoutes() {
 		name := route.method + " " + route.path

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"context"
+	"slices"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// settingDefinition is a row of `mobula admin settings`.
+type settingDefinition struct {
+	name, defaultValue, description string
+	// validate checks a value that is not empty. It is nil for default-image, which the image store sets.
+	validate func(value string) error
+}
+
+var settingDefinitions = []settingDefinition{
+	{cluster.DefaultImageSetting, "", "image of the jobs that name none, or host for the nodes' own programs", nil},
+}
+
+func (h *handler) listSettingRoutes() []route {
+	return []route{
+		{"GET", "admin/settings", accessAdministrator, withReply(h.listSettings)},
+		{"PUT", "admin/settings/{name}", accessAdministrator, withBody(maxBodyBytes, h.setSetting)},
+	}
+}
+
+func (s *settingDefinition) describe(clusterMap *cluster.Map) api.Setting {
+	return api.Setting{
+		Name: s.name, Value: clusterMap.GetSetting(s.name).GetValue(), Default: s.defaultValue, Description: s.description,
+	}
+}
+
+func (h *handler) listSettings(c *call) (*api.SettingList, error) {
+	d, list := h.openDirectory(c), &api.SettingList{}
+	for _, definition := range settingDefinitions {
+		list.Settings = append(list.Settings, definition.describe(d.Map))
+	}
+	return list, d.err
+}
+
+func (h *handler) setSetting(c *call, request *api.SettingValue) (*api.Setting, error) {
+	name := c.PathValue("name")
+	index := slices.IndexFunc(settingDefinitions, func(definition settingDefinition) bool { return definition.name == name })
+	if index < 0 {
+		return nil, rpc.Errorf(rpc.Invalid, "%.80q is not a setting; 'mobula admin settings ls' lists them", name)
+	}
+	definition := &settingDefinitions[index]
+	err := h.applySetting(c, definition, request.Value)
+	return new(definition.describe(h.objects.Member.GetMap())), err
+}
+
+func (h *handler) applySetting(c *call, definition *settingDefinition, value string) error {
+	if definition.name == cluster.DefaultImageSetting {
+		return h.images.SetDefault(c.Context(), c.user, value)
+	}
+	if value != "" {
+		if err := definition.validate(value); err != nil {
+			return rpc.Errorf(rpc.Invalid, "%s is %.80q: %w", definition.name, value, err)
+		}
+	}
+	setting := &clusterpb.OperatorSetting{Name: definition.name, Value: value}
+	return h.applyChange(c, h.openDirectory(c), setting, func(ctx context.Context) error {
+		return h.objects.Member.SetSetting(ctx, setting)
+	})
+}
