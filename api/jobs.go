@@ -58,6 +58,8 @@ type Limits struct {
 // JobSpec describes a job. URLs are never percent-encoded.
 type JobSpec struct {
 	Phases []Phase `json:"phases"`
+	// Image is [OWNER/]NAME[@DIGEST] or HostImage. The default is the cluster's setting.
+	Image string `json:"image,omitempty"`
 	// Inputs are object URLs, prefixes that end in "/", or globs. Input order is theirs, and then that of LiteralInputs.
 	Inputs []string `json:"inputs,omitempty"`
 	// LiteralInputs are object URLs in which no character is special.
@@ -118,6 +120,8 @@ type DryRun struct {
 	InputCount int64    `json:"input_count"`
 	InputBytes int64    `json:"input_bytes"`
 	Missing    []string `json:"missing"`
+	// Image is as in JobStatus, but empty for the host.
+	Image string `json:"image,omitempty"`
 	// HiddenCount is as in JobStatus.
 	HiddenCount int64 `json:"hidden_count"`
 }
@@ -165,6 +169,8 @@ type JobStatus struct {
 	RetryOf string  `json:"retry_of,omitempty"`
 	Owner   string  `json:"owner"`
 	Phases  []Phase `json:"phases"`
+	// Image is the pinned [OWNER/]NAME@DIGEST, or HostImage.
+	Image string `json:"image"`
 	// CurrentPhase indexes Phases.
 	CurrentPhase int `json:"current_phase"`
 	// Output is the URL of the prefix that holds the final outputs.

@@ -33,6 +33,7 @@ type Provenance struct {
 	Input        string `json:"input,omitempty"`
 	InputVersion string `json:"input_version,omitempty"`
 	// Commands holds each phase's command, up to 1 KiB in all. Only the submitter and administrators receive it and the fields below.
+	Image       string         `json:"image,omitempty"`
 	Commands    []string       `json:"commands,omitempty"`
 	Init        string         `json:"init,omitempty"`
 	Environment []string       `json:"env,omitempty"`

@@ -88,6 +88,103 @@ paths:
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}
+  /images:
+    get:
+      summary: List the image versions that the caller may run
+      responses:
+        "200":
+          description: The versions by owner and name.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ImageList"}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      summary: Move one of the caller's names to a version, or answer 404 if its content has to be stored first
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ImageName"}}}
+      responses:
+        "200":
+          description: The version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Image"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: Remove a name with its versions and shares, or one version
+      parameters:
+        - {name: image, in: query, required: true, schema: {type: string}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /images/version:
+    get:
+      summary: Show the version that a reference selects
+      parameters:
+        - {name: image, in: query, description: "[OWNER/]NAME[@sha256:DIGEST], or empty for the default image.", schema: {type: string}}
+      responses:
+        "200":
+          description: The version.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ImageVersion"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /images/content:
+    put:
+      summary: Verify and store a version of one of the caller's names, in the stored form of docs/images.md
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: digest, in: query, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/octet-stream: {schema: {type: string, format: binary}}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      summary: Read the stored form of a version
+      parameters:
+        - {name: image, in: query, description: "[OWNER/]NAME[@sha256:DIGEST], or empty for the default image.", schema: {type: string}}
+      responses:
+        "200":
+          description: The bytes. A body that is shorter than its Content-Length is an error.
+          content: {application/octet-stream: {schema: {type: string, format: binary}}}
+        default: {$ref: "#/components/responses/Error"}
+  /images/shares:
+    put:
+      summary: Share a name, as its owner or an administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ImageShare"}}}
+      responses:
+        "200":
+          description: The share.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ImageShare"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      summary: End a share
+      parameters:
+        - {name: name, in: query, required: true, schema: {type: string}}
+        - {name: user, in: query, schema: {type: string}}
+        - {name: group, in: query, schema: {type: string}}
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/settings:
+    get:
+      summary: List the cluster's settings (administrators only)
+      responses:
+        "200":
+          description: Every setting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SettingList"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/settings/{name}:
+    put:
+      summary: Change a setting (administrators only)
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SettingValue"}}}
+      responses:
+        "200":
+          description: The setting.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Setting"}}}
+        default: {$ref: "#/components/responses/Error"}
   /usage:
     get:
       summary: Show a user's usage and quota
@@ -623,6 +720,7 @@ components:
       type: object
       description: The task that wrote an object.
       properties:
+        image: {type: string}
         job_id: {type: string}
         phase: {type: integer}
         input: {type: string}
@@ -676,6 +774,57 @@ components:
       type: object
       properties:
         grants: {type: array, items: {$ref: "#/components/schemas/Grant"}}
+    Image:
+      type: object
+      properties:
+        reference: {type: string, description: "NAME@DIGEST or OWNER/NAME@DIGEST, as the caller writes it."}
+        name: {type: string}
+        owner: {type: string}
+        digest: {type: string}
+        is_current: {type: boolean, description: The name alone selects this version.}
+        is_default: {type: boolean}
+        size: {type: integer, description: The stored bytes.}
+        added_at: {type: string, format: date-time}
+        users: {type: array, items: {type: string}, description: Only for the owner and administrators.}
+        groups: {type: array, items: {type: string}}
+    ImageList:
+      type: object
+      properties:
+        images: {type: array, items: {$ref: "#/components/schemas/Image"}}
+    ImageVersion:
+      type: object
+      properties:
+        reference: {type: string, description: "As in Image, or host."}
+        digest: {type: string}
+    ImageName:
+      type: object
+      required: [name, digest]
+      properties:
+        name: {type: string}
+        digest: {type: string}
+    ImageShare:
+      type: object
+      description: Names exactly one of user and group.
+      required: [name]
+      properties:
+        name: {type: string}
+        user: {type: string}
+        group: {type: string}
+    Setting:
+      type: object
+      properties:
+        name: {type: string}
+        value: {type: string, description: Empty while the setting is unset.}
+        default: {type: string}
+        description: {type: string}
+    SettingValue:
+      type: object
+      properties:
+        value: {type: string, description: An empty one unsets the setting.}
+    SettingList:
+      type: object
+      properties:
+        settings: {type: array, items: {$ref: "#/components/schemas/Setting"}}
     Quota:
       type: object
       description: An omitted limit is unlimited in a reply and unchanged in a request, where -1 removes it.
@@ -719,6 +868,7 @@ components:
       type: object
       required: [phases]
       properties:
+        image: {type: string, description: "[OWNER/]NAME[@sha256:DIGEST], or host. The default is the setting default-image."}
         phases: {type: array, items: {$ref: "#/components/schemas/Phase"}}
         inputs: {type: array, items: {type: string}, description: 'Object URLs, prefixes that end in "/", or globs.'}
         literal_inputs: {type: array, items: {type: string}, description: Object URLs in which no character is special.}
@@ -798,6 +948,7 @@ components:
     ShellSpec:
       type: object
       properties:
+        image: {type: string}
         input: {type: string}
         command: {type: string}
         sidecars: {type: array, items: {type: string}}
@@ -805,7 +956,7 @@ components:
         init: {type: string}
         limits: {$ref: "#/components/schemas/Limits"}
         env: {type: array, items: {type: string}}
-        job: {type: string, description: "A job whose assets, sidecars, init, variables and limits apply unless overridden."}
+        job: {type: string, description: "A job whose image, assets, sidecars, init, variables and limits apply unless overridden."}
         terminal_type: {type: string}
         window: {$ref: "#/components/schemas/WindowSize"}
     WindowSize:
@@ -840,6 +991,7 @@ components:
     DryRun:
       type: object
       properties:
+        image: {type: string}
         input_count: {type: integer}
         input_bytes: {type: integer}
         hidden_count: {type: integer}
@@ -855,6 +1007,7 @@ components:
     JobStatus:
       type: object
       properties:
+        image: {type: string, description: "The pinned [OWNER/]NAME@sha256:DIGEST, or host."}
         id: {type: string}
         state: {type: string, enum: [running, succeeded, failed, cancelled]}
         inputs: {type: array, items: {type: string}, description: The first inputs as they were submitted.}

@@ -9,12 +9,13 @@ type ShellSpec struct {
 	Input string `json:"input"`
 	// Command runs as by bash -c. If it is empty, bash reads commands from stdin.
 	Command     string   `json:"command,omitempty"`
+	Image       string   `json:"image,omitempty"`
 	Sidecars    []string `json:"sidecars,omitempty"`
 	Assets      []Asset  `json:"assets,omitempty"`
 	Init        string   `json:"init,omitempty"`
 	Limits      Limits   `json:"limits"`
 	Environment []string `json:"env,omitempty"`
-	// Job is the ID of a job whose assets, sidecars, init, variables and limits apply, unless the fields above override them.
+	// Job is the ID of a job whose image, assets, sidecars, init, variables and limits apply, unless the fields above override them.
 	Job string `json:"job,omitempty"`
 	// TerminalType is $TERM. If it is empty, the shell has three pipes instead of a terminal.
 	TerminalType string     `json:"terminal_type,omitempty"`

@@ -95,6 +95,7 @@ func printJobStatus(output io.Writer, status *api.JobStatus) error {
 		}
 	}
 	printRow(table, "owner", status.Owner)
+	printRow(table, "image", status.Image)
 	printRow(table, "inputs", fmt.Sprintf("%d: %d succeeded, %d failed", status.InputCount, status.SucceededCount, status.FailedCount))
 	if status.HiddenCount > 0 {
 		printRow(table, "hidden", status.HiddenCount)

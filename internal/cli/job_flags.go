@@ -47,7 +47,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 		f.spec.RecordLines, err = parseCount(text)
 		return err
 	})
-	f.assets = addSandboxFlags(command, &f.spec.Init, &f.spec.Sidecars, &f.spec.Environment, &f.spec.Limits)
+	f.assets = addSandboxFlags(command, &f.spec.Image, &f.spec.Init, &f.spec.Sidecars, &f.spec.Environment, &f.spec.Limits)
 	flags.BoolVar(&f.spec.AllowPartial, "allow-partial", false, "run reduce phases even though some inputs failed")
 	flags.BoolVar(&f.spec.AllowDamagedInputs, "allow-damaged-inputs", false, allowDamagedInputsUsage)
 	flags.BoolVar(&f.dryRun, "dry-run", false, "print the input count, bytes and missing objects, and run nothing")
@@ -150,8 +150,16 @@ func (f *jobFlags) validateCombination() error {
 }
 
 // addSandboxFlags adds the flags that jobs and shells share, and returns the values of --asset.
-func addSandboxFlags(command *cobra.Command, init *string, sidecars, environment *[]string, limits *api.Limits) *[]string {
+func addSandboxFlags(command *cobra.Command, image, init *string, sidecars, environment *[]string, limits *api.Limits) *[]string {
 	flags := command.Flags()
+	flags.Func("image", "run in the image `NAME[@sha256:DIGEST]`, or on the host (default: the cluster's default image)",
+		func(text string) error {
+			// An unset variable must not select the default image.
+			if *image = text; text == "" {
+				return errors.New("the image is empty")
+			}
+			return nil
+		})
 	assets := flags.StringArray("asset", nil, "present the file or directory `PATH_OR_URL` read-only in the working directory under its last name")
 	flags.StringVar(init, "init", "", "run `CMD` once on each node; every task sees the files that it leaves")
 	flags.StringArrayVar(sidecars, "sidecar", nil, "also present KEY+`SUFFIX`, or for OLD=NEW the key with its suffix replaced")

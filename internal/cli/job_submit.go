@@ -78,6 +78,9 @@ func printDryRun(in *invocation, spec *api.JobSpec, asJSON bool) error {
 	for _, url := range plan.Missing {
 		fmt.Fprintln(output, "  "+escapeText(url))
 	}
+	if plan.Image != "" {
+		fmt.Fprintf(output, "image    %s\n", plan.Image)
+	}
 	if plan.HiddenCount > 0 {
 		fmt.Fprintf(output, "hidden   %d\n", plan.HiddenCount)
 	}

@@ -35,8 +35,8 @@ If stdin or stdout is not a terminal, the shell has pipes and reads its commands
 	var spec api.ShellSpec
 	flags := command.Flags()
 	flags.StringVarP(&spec.Command, "command", "c", "", "run `CMD` instead of reading commands from stdin")
-	flags.StringVar(&spec.Job, "job", "", "use the assets, sidecars, --init, --env and limits of job `ID`, unless other flags override them")
-	assets := addSandboxFlags(command, &spec.Init, &spec.Sidecars, &spec.Environment, &spec.Limits)
+	flags.StringVar(&spec.Job, "job", "", "use the image, assets, sidecars, --init, --env and limits of job `ID`, unless other flags override them")
+	assets := addSandboxFlags(command, &spec.Image, &spec.Init, &spec.Sidecars, &spec.Environment, &spec.Limits)
 	command.RunE = runWithClient(func(in *invocation) (err error) {
 		spec.Input = in.arguments[0]
 		if spec.Assets, err = resolveAssets(in, *assets, false); err != nil {

@@ -50,6 +50,9 @@ func printProvenance(table *tabwriter.Writer, origin *api.Provenance) {
 	for _, text := range origin.Commands {
 		printRow(table, "command", text)
 	}
+	if origin.Image != "" {
+		printRow(table, "image", origin.Image)
+	}
 	if origin.Input != "" {
 		printRow(table, "input", origin.Input+", version "+origin.InputVersion)
 	}

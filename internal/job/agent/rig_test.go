@@ -76,6 +76,7 @@ func newRig(t testing.TB, shardCount uint32, nodeCount, tasksPerSecond int) *rig
 		r.holders[index/(nodeCount/2)] = append(r.holders[index/(nodeCount/2)], node)
 	}
 	var err error
+	clustertest.UseHostImage(t, r.objects.Member)
 	r.user, _, err = r.objects.Member.CreateUser(t.Context(), "user", false)
 	require.NoError(t, err)
 	r.bucket, err = r.objects.CreateBucket(t.Context(), "runs", r.user.Id)

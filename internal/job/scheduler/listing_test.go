@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -37,6 +38,7 @@ func newQueueFixture(t *testing.T, inputCount int) *queueFixture {
 	started, err := New(objects, logger)
 	require.NoError(t, err)
 	t.Cleanup(started.Close)
+	clustertest.UseHostImage(t, objects.Member)
 	user, _, err := objects.Member.CreateUser(t.Context(), "user", false)
 	require.NoError(t, err)
 	bucket, err := objects.CreateBucket(t.Context(), "runs", user.Id)

@@ -43,6 +43,7 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 	jobSpec := &api.JobSpec{
 		Phases: []api.Phase{{Type: api.Map, Command: cmp.Or(spec.Command, "bash")}}, LiteralInputs: []string{spec.Input},
 		Sidecars: spec.Sidecars, Assets: spec.Assets, Init: spec.Init, Limits: spec.Limits, Environment: spec.Environment,
+		Image: spec.Image,
 	}
 	var inherited []*jobpb.AssetSummary
 	if spec.Job != "" {
@@ -82,6 +83,7 @@ func (s *Service) inheritJobSettings(ctx context.Context, user *clusterpb.User, 
 	}
 	plan := record.Plan
 	spec.Init, spec.Limits = cmp.Or(spec.Init, plan.Init), jobplan.OverrideLimits(jobplan.FormatLimits(plan.Limits), spec.Limits)
+	spec.Image = cmp.Or(spec.Image, formatImage(plan))
 	if len(spec.Sidecars) == 0 {
 		spec.Sidecars = listSidecars(plan)
 	}

@@ -36,6 +36,7 @@ func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Pro
 	}
 	plan := getProvenancePlan(record.Plan)
 	provenance.Init, provenance.Environment, provenance.Sidecars = plan.Init, plan.Environment, listSidecars(plan)
+	provenance.Image = formatImage(plan)
 	provenance.SplitBytes, provenance.RecordLines = plan.PieceSize, int(plan.RecordLineCount)
 	provenance.SplitFormat, provenance.NoHeader = api.SplitFormat(plan.SplitFormat), plan.SplitLacksHeader
 	for _, summary := range plan.AssetSummaries {
@@ -52,6 +53,7 @@ func getProvenancePlan(plan *jobpb.Plan) *jobpb.Plan {
 	kept := &jobpb.Plan{
 		Id: plan.Id, Init: truncateText(plan.Init, maxProvenanceBytes), Limits: plan.Limits, Sidecars: plan.Sidecars,
 		AssetSummaries: plan.AssetSummaries, PieceSize: plan.PieceSize, RecordLineCount: plan.RecordLineCount,
+		Images:      plan.Images,
 		SplitFormat: plan.SplitFormat, SplitLacksHeader: plan.SplitLacksHeader, DestinationDigests: listDestinationDigests(plan),
 	}
 	for _, assignment := range plan.Environment {

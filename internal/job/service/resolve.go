@@ -122,6 +122,9 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	if err := resolver.resolveSnapshot(ctx, parsed, resolved); err != nil {
 		return nil, err
 	}
+	if err := s.resolveImage(ctx, user, spec.Image, resolved); err != nil {
+		return nil, err
+	}
 	if plan.OutputBucket, err = s.resolveWritable(ctx, user, parsed.output); err != nil {
 		return nil, err
 	}

@@ -35,6 +35,9 @@ func computeMapDigest(plan *jobpb.Plan) []byte {
 	for _, rule := range plan.Sidecars {
 		others = append(others, fmt.Sprintf("sidecar %q %q", rule.OldSuffix, rule.NewSuffix))
 	}
+	if image := jobplan.GetImage(plan); image != nil {
+		others = append(others, "image "+image.Digest)
+	}
 	if plan.PieceSize > 0 {
 		others = append(others, fmt.Sprintf("joins bytes %t", plan.JoinsBytes))
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/imagestore"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
@@ -19,12 +20,13 @@ import (
 // an rpc code: Invalid, Denied, Absent, Conflict, or a transient one within 10 s.
 type Service struct {
 	objects *object.Service
+	images  *imagestore.Store
 	logger  *slog.Logger
 }
 
 // NewService returns a Service. It keeps no state.
 func NewService(objects *object.Service, logger *slog.Logger) *Service {
-	return &Service{objects: objects, logger: logger}
+	return &Service{objects: objects, images: imagestore.New(objects, logger), logger: logger}
 }
 
 // isVisible also compares the owner's name, because an unnoticed rollback of the control group repeats user IDs.

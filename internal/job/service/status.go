@@ -120,6 +120,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 	status := &api.JobStatus{
 		ID:               plan.Id,
 		State:            stateNames[record.State],
+		Image:            formatImage(plan),
 		InputCount:       progress.GetInputCount(),
 		SucceededCount:   progress.GetSucceededCount(),
 		FailedCount:      progress.GetFailedCount(),

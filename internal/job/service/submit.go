@@ -197,6 +197,9 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 		err = s.summarizeAssets(ctx, plan, resolved.assets)
 		plan.MapDigest = computeMapDigest(plan)
 	}
+	if err == nil {
+		err = s.checkPinnedImages(ctx, plan)
+	}
 	if err != nil {
 		go s.releaseSnapshot(ctx, snapshot.ID)
 	}
@@ -284,6 +287,9 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 
 func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan) (*api.DryRun, error) {
 	description := &api.DryRun{Missing: []string{}}
+	if jobplan.GetImage(plan) != nil {
+		description.Image = formatImage(plan)
+	}
 	var mutex sync.Mutex
 	hiddenCount, err := jobplan.ScanInputs(ctx, s.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
 		mutex.Lock()

@@ -142,6 +142,7 @@ func New(t testing.TB, options Options) *Cluster {
 		return c
 	}
 	c.WaitReady()
+	clustertest.UseHostImage(t, c.GetGateway(clustertest.East).Member)
 	return c
 }
 

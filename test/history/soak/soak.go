@@ -119,6 +119,9 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 	if r.recorder, err = history.NewRecorder(ctx, history.Target{Gateways: r.gateways, AccessKey: status.AccessKey, SecretKey: status.SecretKey, Dial: config.Dial}, config.Seed); err != nil {
 		return nil, err
 	}
+	if _, err := r.recorder.Failover.SetSetting(ctx, api.DefaultImageSetting, api.HostImage); err != nil {
+		return nil, err
+	}
 	if config.IsVersioned {
 		if err := r.recorder.EnableVersioning(ctx); err != nil {
 			return nil, err
