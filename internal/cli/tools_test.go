@@ -33,21 +33,12 @@ func TestToolsAndAssets(t *testing.T) {
 		for deadline := time.Now().Add(time.Minute); !strings.Contains(status, "differ") && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 			status = requireSuccess(t, "admin", "status")
 		}
-		assert.Contains(t, status, "awk is not gawk, and may print large integers wrongly, on east-storage-1, west-storage-1\n")
+		assert.Contains(t, status, "awk is not gawk, so tasks without an image fail, on east-storage-1, west-storage-1\n")
 		assert.Contains(t, status, "tools on west-storage-1 differ from those on east-storage-1 (another build: awk; additional: aligner)\n")
 	})
 
 	t.Run("awk", func(t *testing.T) {
-		script := writeTree(t, map[string]string{"sum": "awk\n"}) + "/sum"
-		for _, flags := range [][]string{{"--reduce", "awk 2>&1"}, {"--map", "bash sum 2>/dev/null", "--asset", script}} {
-			stdout, stderr := runCommand(t, exitSuccess, "", append([]string{"run", "s3://tools/input"}, flags...)...)
-			assert.Equal(t, "7\n", stdout)
-			assert.Contains(t, stderr, "1 | mobula: awk on this task's node is not gawk")
-		}
-		assert.Contains(t, requireFailure(t, exitJobFailed, "run", "--map", "awk; exit 2", "s3://tools/input"), "is not gawk")
-		assert.Contains(t, requireFailure(t, exitJobFailed, "run", "--reduce", "awk 3e+09", "s3://tools/input"), "the output has 3e+09")
-		_, stderr := runCommand(t, exitSuccess, "", "run", "--map", "echo hawk awkward 3e+09", "s3://tools/input")
-		assert.NotContains(t, stderr, "gawk")
+		assert.Contains(t, requireFailure(t, exitJobFailed, "run", "--map", "cat", "s3://tools/input"), "requires gawk")
 	})
 
 	t.Run("asset text", func(t *testing.T) {

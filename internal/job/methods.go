@@ -27,6 +27,8 @@ var (
 	RunPieceMethod = rpc.NewMethod[jobpb.PieceRequest, jobpb.PieceResponse]("job.RunPiece", rpc.Data)
 	// ReadLogsMethod returns nothing for a job that has no running task on the node.
 	ReadLogsMethod = rpc.NewMethod[jobpb.LogsRequest, jobpb.LogsResponse]("job.ReadLogs", rpc.Data).ForControlPlane()
+	// FindHostChangeMethod visits every file that tasks on the host can see, which takes seconds.
+	FindHostChangeMethod = rpc.NewMethod[rpc.Empty, jobpb.HostChange]("job.FindHostChange", rpc.Control).ForControlPlane()
 
 	// OpenShellMethod returns when the shell has been admitted and has its files.
 	OpenShellMethod = rpc.NewMethod[jobpb.OpenShellRequest, rpc.Empty]("job.OpenShell", rpc.Control).ForControlPlane()

@@ -21,8 +21,10 @@ func (n *Node) reportPrograms() {
 		return
 	}
 	var digest atomic.Uint64
+	var lacksGawk atomic.Bool
 	scanPrograms := func() *clusterpb.ProgramList {
 		sizes := n.Sandboxes.ScanPrograms()
+		lacksGawk.Store(!n.Sandboxes.HasGawk())
 		hash := fnv.New64a()
 		fmt.Fprint(hash, sizes) // fmt sorts the keys.
 		digest.Store(hash.Sum64() | 1)
@@ -30,7 +32,7 @@ func (n *Node) reportPrograms() {
 	}
 	scanPrograms()
 	n.Member.AddStatusSource(func(status *clusterpb.NodeStatus) {
-		status.ProgramsDigest, status.LacksGawk = digest.Load(), !n.Sandboxes.HasGawk()
+		status.ProgramsDigest, status.LacksGawk = digest.Load(), lacksGawk.Load()
 	})
 	cluster.ListProgramsMethod.Handle(n.transport, func(context.Context, rpc.NodeID, *rpc.Empty) (*clusterpb.ProgramList, error) {
 		return scanPrograms(), nil

@@ -64,8 +64,6 @@ type Agent struct {
 	// images is nil with a Simulator.
 	images *image.Cache
 	chunks chunkCache
-	// programChecksums is keyed by programVersion.
-	programChecksums sync.Map
 	// runTask is produceResult, except in benchmarks of everything around it.
 	runTask func(*attempt, io.Writer) (*jobpb.Result, error)
 
@@ -112,6 +110,7 @@ func New(config Config) (*Agent, error) {
 	job.ExchangeMethod.HandleInline(member.GetTransport(), a.handleExchange)
 	job.EndMethod.HandleInline(member.GetTransport(), a.handleEnd)
 	job.RunPieceMethod.Handle(member.GetTransport(), a.handleRunPiece)
+	job.FindHostChangeMethod.Handle(member.GetTransport(), a.handleFindHostChange)
 	job.ReadLogsMethod.Handle(member.GetTransport(), a.handleReadLogs)
 	a.registerShellMethods(member.GetTransport())
 	a.assets.registerMethods(member.GetTransport())

@@ -132,7 +132,6 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 	for _, asset := range assets {
 		j.assetEntries = append(j.assetEntries, a.assets.acquire(j.ctx, asset.Object, assetIdleTimeout))
 	}
-	j.hasAwkAsset.Store(!a.config.Sandboxes.HasGawk() && slices.ContainsFunc(files, isAwkAsset))
 	return files, nil
 }
 
@@ -182,14 +181,6 @@ func (a *Agent) verifySharedFiles(j *jobState) error {
 		entry.fetchMutex.Lock()
 		a.verifyAsset(entry, j.assetFiles[index].Name)
 		entry.fetchMutex.Unlock()
-	}
-	if j.jobFiles != nil {
-		if err := j.jobFiles.VerifyInitFiles(j.ctx); err != nil && j.ctx.Err() == nil {
-			a.config.Logger.Warn("files of the init command fail their verification, so it runs again", "job", j.plan.Id, "error", err)
-			a.mutex.Lock()
-			a.dropJob(j)
-			a.mutex.Unlock()
-		}
 	}
 	return j.ctx.Err()
 }

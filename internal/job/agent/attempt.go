@@ -59,6 +59,9 @@ func (a *Agent) runAttempt(t *attempt) *jobpb.Outcome {
 
 // produceOutcome returns an outcome with the attempt's result.
 func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
+	if t.task.IsInit {
+		return a.produceInitOutcome(t)
+	}
 	if err := a.checkInputLocation(t); err != nil {
 		return nil, err
 	}
@@ -122,8 +125,5 @@ func (a *Agent) produceResult(t *attempt, output io.Writer) (*jobpb.Result, erro
 	source := t.task.Input.GetObject().GetBlob()
 	isMap := len(t.job.plan.Stages[0].Commands) > 0
 	result.RemoteInput = isMap && source.GetSize() > 0 && !source.IsInline() && a.findLocalCopy(source) == nil
-	if err == nil && result.Failure == nil {
-		err = a.recordPrograms(t.job, t.task.Stage, result)
-	}
 	return result, err
 }

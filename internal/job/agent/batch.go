@@ -78,7 +78,7 @@ func (a *Agent) runBatch(leader *attempt) {
 
 func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult, isDeclined bool, duration time.Duration) {
 	j, ctx := members[0].job, members[0].ctx
-	box, err := a.acquireSandbox(ctx, j, 0)
+	box, err := a.acquireSandbox(ctx, j)
 	if err != nil {
 		return nil, true, 0
 	}

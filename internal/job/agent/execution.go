@@ -86,16 +86,9 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 		partitions = newPartitioner(count, e.newSpool())
 		stageOutput = partitions
 	}
-	var finder *mangledIntegerFinder
-	if manager := e.agent.config.Sandboxes; manager != nil && !manager.HasGawk() {
-		finder = &mangledIntegerFinder{}
-		stageOutput = io.MultiWriter(stageOutput, finder)
-	}
 	e.stdout.output = stageOutput
 	observed := &e.observed
-	if observed.Command, observed.Fault = e.runStage(&e.stdout); finder != nil && observed.Command == nil {
-		observed.Command = e.checkAwkOutput(finder)
-	}
+	observed.Command, observed.Fault = e.runStage(&e.stdout)
 	observed.StallDuration, observed.Timeout = e.stdout.stalls.getDuration(), getTimeout(e.plan.Limits)
 	e.finishInputs()
 	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
@@ -158,11 +151,11 @@ func (e *execution) describeRun(result *jobpb.Result) {
 		}
 	}
 	result.PeakMemoryKib, result.StderrOffset = e.peakMemoryBytes>>10, max(0, e.stderrSize-int64(len(*kept)))
-	if notes := e.notes + e.getAwkWarning(); notes != "" {
+	if e.notes != "" {
 		if *kept != "" && !strings.HasSuffix(*kept, "\n") {
 			*kept += "\n"
 		}
-		*kept += notes
+		*kept += e.notes
 	}
 }
 
@@ -294,7 +287,7 @@ func (e *execution) startPipedInput(reader, writer io.Closer, produce func(conte
 func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *jobpb.Failure, err error) {
 	j, stage := e.attempt.job, e.plan.Stages[e.attempt.task.Stage]
 	start := time.Now()
-	box, err := e.agent.acquireSandbox(e.ctx, j, e.attempt.task.Stage)
+	box, err := e.agent.acquireSandbox(e.ctx, j)
 	e.attempt.setupDuration = time.Since(start)
 	if err != nil {
 		return nil, err
@@ -333,7 +326,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			if len(stage.Commands) > 1 {
 				taskError.Message = fmt.Sprintf("phase %d: %s", int(stage.FirstPhase)+index, taskError.Message)
 			}
-			return &jobpb.Failure{Code: string(taskError.Code), ExitCode: int32(taskError.ExitCode), Message: taskError.Message, Stderr: taskError.Stderr}, nil
+			return convertTaskError(taskError), nil
 		}
 		if intermediate != nil {
 			if err := errors.Join(intermediate.finish(0o444), e.recordFileChecksums()); err != nil {
@@ -343,4 +336,8 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 		}
 	}
 	return nil, nil
+}
+
+func convertTaskError(failure *api.TaskError) *jobpb.Failure {
+	return &jobpb.Failure{Code: string(failure.Code), ExitCode: int32(failure.ExitCode), Message: failure.Message, Stderr: failure.Stderr}
 }

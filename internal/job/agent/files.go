@@ -104,26 +104,36 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	return nil
 }
 
-// stageFile outlasts the outage of a site, so that finished work is not repeated.
-// If the stored bytes lack expectedChecksum, it returns the staged file, for its deletion, and an error.
+// stageFile stores one named file. If the stored bytes lack expectedChecksum, it returns the staged file, for its deletion, and an error.
 func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File, expectedChecksum uint64) (staged *jobpb.OutputFile, err error) {
-	for lastOutage := time.Now(); ; {
-		err := readFile(file, func(content *io.SectionReader) (err error) {
+	err = a.retryStore(ctx, t.job, func() error {
+		return readFile(file, func(content *io.SectionReader) (err error) {
 			staged, err = publish.StageFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, file.Name, content, content.Size())
 			return err
 		})
-		if err == nil && staged.Checksum != expectedChecksum {
-			return staged, fmt.Errorf("output file %q fails its checksum", file.Name)
-		}
+	})
+	if err == nil && staged.Checksum != expectedChecksum {
+		return staged, fmt.Errorf("output file %q fails its checksum", file.Name)
+	}
+	if rpc.IsTransient(err) {
+		return nil, err
+	}
+	return staged, err
+}
+
+// retryStore repeats store after a transient error. It outlasts the outage of a site, so that finished work is not repeated.
+func (a *Agent) retryStore(ctx context.Context, j *jobState, store func() error) error {
+	for lastOutage := time.Now(); ; {
+		err := store()
 		if !rpc.IsTransient(err) {
-			return staged, err
+			return err
 		}
 		if code := rpc.GetCode(err); code == rpc.SiteUnreachable || code == rpc.NoMajority {
 			lastOutage = time.Now()
 		}
-		a.reportWaiting(t.job, err)
+		a.reportWaiting(j, err)
 		if time.Since(lastOutage) > storeTimeout || wait.Sleep(ctx, storeRetryInterval) != nil {
-			return nil, err
+			return err
 		}
 	}
 }
@@ -147,19 +157,11 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 		replacement.Reused = nil
 		return replacementError{replacement}
 	}
-	programs, err := a.getPrograms(t.job, 0)
-	if rpc.IsTransient(err) || sandbox.IsReadFault(err) {
-		return nil, err
-	}
-	if expected := reused.Result.ProgramChecksum; expected != 0 && programs.checksum != expected ||
-		programs.checksum != 0 && programs.getChangeTime().UnixMilli() >= reused.SubmittedUnixMs {
-		return nil, newReplacement()
-	}
 	result := proto.CloneOf(reused.Result)
 	result.IsReused, result.RemoteInput = true, false
 	names := make([]string, len(result.Files))
 	t.stagedFiles = make([]*jobpb.OutputFile, len(result.Files))
-	err = transferFiles(t.ctx, len(result.Files), func(ctx context.Context, index int) (err error) {
+	err := transferFiles(t.ctx, len(result.Files), func(ctx context.Context, index int) (err error) {
 		names[index] = result.Files[index].Name
 		t.stagedFiles[index], err = publish.ReuseFile(ctx, a.config.Objects, t.job.plan, reused, index)
 		return err

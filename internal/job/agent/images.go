@@ -16,12 +16,14 @@ import (
 	"github.com/mobula-store/mobula/internal/imagefile"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/image"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -225,4 +227,16 @@ func (a *Agent) runPrefetch() {
 		}
 	}
 	release()
+}
+
+func (a *Agent) handleFindHostChange(context.Context, rpc.NodeID, *rpc.Empty) (*jobpb.HostChange, error) {
+	if a.config.Sandboxes == nil {
+		return &jobpb.HostChange{}, nil
+	}
+	lastChange, err := a.config.Sandboxes.FindHostChange()
+	if err != nil {
+		a.config.Logger.Warn("cannot find the last change of the tasks' programs, so no result on the host is reused", "error", err)
+		lastChange = time.Now()
+	}
+	return &jobpb.HostChange{UnixMs: lastChange.UnixMilli()}, nil
 }

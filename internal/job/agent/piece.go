@@ -136,12 +136,14 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 // joinJob returns the job's state on this node. Any storage node may ask for a piece, so the plan comes from the job's record.
 func (a *Agent) joinJob(ctx context.Context, id string) (*jobState, error) {
 	var plan *jobpb.Plan
+	var initResult *jobpb.InitResult
 	for {
 		a.mutex.Lock()
 		j := a.jobs[id]
 		if j == nil && plan != nil && a.ctx.Err() == nil {
 			j = a.addJob(plan)
 			j.closeSession()
+			j.initResult.Store(initResult)
 		}
 		if j != nil && j.session == 0 {
 			j.lastContact = time.Now()
@@ -157,7 +159,7 @@ func (a *Agent) joinJob(ctx context.Context, id string) (*jobState, error) {
 		if err != nil {
 			return nil, err
 		}
-		if plan = record.Plan; record.State != jobpb.State_STATE_RUNNING {
+		if plan, initResult = record.Plan, record.Init; record.State != jobpb.State_STATE_RUNNING {
 			return nil, rpc.Errorf(rpc.Absent, "job %s is not running", id)
 		}
 	}
@@ -171,9 +173,6 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	j, err := a.joinJob(ctx, request.JobId)
 	if err != nil {
 		return nil, err
-	}
-	if programs, err := a.getPrograms(j, 0); err != nil || programs.checksum != request.ProgramChecksum {
-		return nil, cmp.Or(err, rpc.Errorf(rpc.Conflict, "node %s has other programs than the task's node", a.self.Name))
 	}
 	release := a.acquireIdleSlot(j)
 	if release == nil {
@@ -208,9 +207,6 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	defer output.remove()
 	if err == nil {
 		err = a.awaitVerification(ctx, j)
-	}
-	if err == nil && response.Result != nil && response.Result.Failure == nil {
-		err = a.recordPrograms(j, 0, response.Result)
 	}
 	if file := output.getFile("stdout"); err == nil && file.Path != "" {
 		response.StagedOutput, err = a.stageFile(ctx, &attempt{job: j}, file, output.checksum)

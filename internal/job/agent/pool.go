@@ -76,19 +76,20 @@ func (p *sandboxPool) closeIdle(isSelected func(idleSandbox) bool) {
 }
 
 // acquireSandbox returns a warm sandbox of the job, or a new one.
-func (a *Agent) acquireSandbox(ctx context.Context, j *jobState, stage uint32) (*sandbox.Sandbox, error) {
-	// The checksum precedes the first task, so a program that is replaced later never counts as the new version.
-	if _, err := a.getPrograms(j, stage); err != nil {
-		return nil, err
-	}
+func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandbox, error) {
 	if warm := a.sandboxes.take(j); warm != nil {
 		return warm, nil
 	}
 	spec, err := a.newSandboxSpec(j)
+	if j.shell != nil {
+		spec.Init = j.plan.Init // Its one sandbox runs the command itself.
+	} else if err == nil && j.plan.Init != "" {
+		spec.InitDirectory, err = a.getInitDirectory(j)
+	}
 	if err != nil {
 		return nil, err
 	}
-	spec.Init, spec.JobFiles = j.plan.Init, a.getJobFiles(j)
+	spec.JobFiles = a.getJobFiles(j)
 	defer a.startTurn(j, time.Now())
 	return a.config.Sandboxes.NewSandbox(ctx, spec)
 }

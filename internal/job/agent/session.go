@@ -70,6 +70,9 @@ type attempt struct {
 }
 
 func (t *attempt) getTaskKey() string {
+	if t.task.IsInit {
+		return initTaskKey
+	}
 	return strconv.Itoa(int(t.task.Stage)) + "/" + string(jobplan.GetRowKey(t.job.plan, &t.task))
 }
 
@@ -123,9 +126,8 @@ type jobState struct {
 	// unreportedCPUMicroseconds is the CPU time of the commands that have ended since the last response.
 	unreportedCPUMicroseconds atomic.Int64
 
-	// programMutex guards programsByStage, which has each stage from its first task on.
-	programMutex    sync.Mutex
-	programsByStage map[uint32]jobPrograms
+	// initResult is nil until a scheduler has recorded one.
+	initResult atomic.Pointer[jobpb.InitResult]
 
 	trees jobTrees
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
@@ -134,8 +136,6 @@ type jobState struct {
 	// assetEntries has the entry of each of assetFiles.
 	assetEntries []*assetEntry
 	jobFiles     *sandbox.JobFiles
-	// hasAwkAsset is only set on a node without gawk.
-	hasAwkAsset atomic.Bool
 }
 
 func (j *jobState) recordDuration(duration time.Duration) {
@@ -243,6 +243,10 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	j, err := a.getSession(request)
+	if err == nil && !j.acceptInitResult(request.Init) {
+		a.dropJob(j)
+		err = rpc.Errorf(rpc.Absent, "the init command of job %s has run again", request.JobId)
+	}
 	if err != nil {
 		reply(nil, err)
 		return

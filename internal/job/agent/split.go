@@ -339,11 +339,6 @@ func (s *splitRun) serveRequest(ctx context.Context, run *pieceRun, request *job
 
 func (s *splitRun) callRemote(ctx context.Context, request *jobpb.PieceRequest) (response *jobpb.PieceResponse, output *spool, err error) {
 	objects := s.agent.config.Objects
-	programs, err := s.agent.getPrograms(s.attempt.job, 0)
-	if err != nil {
-		return nil, nil, err
-	}
-	request.ProgramChecksum = programs.checksum
 	if response, err = job.RunPieceMethod.Call(ctx, objects.Member.GetTransport(), s.remote, request); err != nil {
 		return nil, nil, err
 	}

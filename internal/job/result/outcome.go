@@ -107,7 +107,7 @@ func summarizeResult(result *jobpb.Result) *jobpb.Outcome {
 	outcome := &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, RemoteInput: result.RemoteInput, HasFiles: len(result.Files) > 0, IsReused: result.IsReused}
 	if result.Failure != nil {
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_FAILED
-	} else if outcome.ToolChecksum = result.ToolChecksum; result.Stderr != "" {
+	} else if result.Stderr != "" {
 		outcome.HasStderr, outcome.StderrLastLine = true, getLastLine(result.Stderr)
 	}
 	return outcome

@@ -56,12 +56,12 @@ type Manager struct {
 	// lock holds an exclusive flock on config.Directory.
 	lock *os.File
 	// cgroups is nil if the runners enforce all limits themselves.
-	cgroups      *cgroupTree
-	kills        killCounter
-	launcher     launcher
-	spares       spareStock
-	runnerNumber atomic.Uint64
-	hasGawk      atomic.Bool
+	cgroups         *cgroupTree
+	kills           killCounter
+	launcher        launcher
+	spares          spareStock
+	runnerNumber    atomic.Uint64
+	toolRecordMutex sync.Mutex
 	// usesMetacopy is set if the trial task could read a file of createMetacopy.
 	usesMetacopy bool
 	// checkedMountSources joins the results of describeMountSources and describeToolPrograms with which checkToolPrograms last passed.
@@ -94,6 +94,7 @@ func NewManager(config Config) (*Manager, error) {
 		m.Close()
 		return nil, fmt.Errorf("prepare sandbox directory %s: %w", config.Directory, err)
 	}
+	_, _ = m.recordToolDirectories() // FindHostChange reports an error.
 	var cgroupErr error
 	if !config.DisableCgroups {
 		m.cgroups, cgroupErr = newCgroupTree()
@@ -137,9 +138,9 @@ func (m *Manager) prepareDirectory() (err error) {
 		os.Chown(config.Directory, -1, gid), os.Chmod(config.Directory, mode))
 }
 
-// emptyDirectory removes everything but the images.
+// emptyDirectory removes everything but the images and the record of the tool directories.
 func (m *Manager) emptyDirectory() error {
-	return removeExcept(int(m.lock.Fd()), []string{imageDirectory})
+	return removeExcept(int(m.lock.Fd()), []string{imageDirectory, toolRecordName})
 }
 
 // lockDirectory takes an exclusive flock, which ends with the file or the process.
@@ -185,6 +186,7 @@ func (m *Manager) checkChangedTools(ctx context.Context) error {
 	if len(m.config.ToolDirectories) == 0 || m.checkedMountSources.Load() == m.describeMountSources()+m.describeToolPrograms() {
 		return nil
 	}
+	_, _ = m.recordToolDirectories() // FindHostChange reports an error.
 	sandbox, err := m.createSandbox(ctx, trialSpec)
 	if err != nil {
 		return err
@@ -268,6 +270,7 @@ func (m *Manager) NewSandbox(ctx context.Context, spec Spec) (*Sandbox, error) {
 		if err := m.checkChangedTools(ctx); err != nil {
 			return nil, err
 		}
+		spec.lacksGawk = !m.HasGawk()
 	}
 	return m.createSandbox(ctx, spec)
 }

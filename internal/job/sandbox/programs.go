@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"cmp"
 	"debug/elf"
 	"fmt"
 	"io"
@@ -14,10 +13,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ScanPrograms returns the size of each program on the tasks' PATH by name, and refreshes HasGawk.
+// ScanPrograms returns the size of each program on the tasks' PATH by name.
 func (m *Manager) ScanPrograms() map[string]int64 {
 	toolPath := m.getToolPath()
-	m.hasGawk.Store(isAwkGawk(toolPath, systemPathValue))
 	sizes := map[string]int64{}
 	for directory := range strings.SplitSeq(toolPath+systemPathValue, ":") {
 		entries, _ := os.ReadDir(directory) // Tasks find nothing in an absent or unreadable directory either.
@@ -56,42 +54,14 @@ func isAwkGawk(toolPath, systemPath string) bool {
 	return findProgram(systemPath, "gawk") != ""
 }
 
-// HasGawk reports whether the tasks' awk was gawk at the last ScanPrograms.
-func (m *Manager) HasGawk() bool { return m.hasGawk.Load() }
+// HasGawk reports whether the tasks' awk on the host is gawk.
+func (m *Manager) HasGawk() bool { return isAwkGawk(m.getToolPath(), systemPathValue) }
 
 func (m *Manager) getToolPath() (toolPath string) {
 	for _, directory := range m.config.ToolDirectories {
 		toolPath += directory + "/bin:"
 	}
 	return toolPath
-}
-
-// LocateProgram returns the installed program that tasks run as word, or "". A path outside the tool directories counts by its base name.
-func (m *Manager) LocateProgram(word string) string {
-	for _, directory := range m.config.ToolDirectories {
-		if path := filepath.Clean(word); strings.HasPrefix(path, directory+"/") && isExecutable(path) {
-			return path
-		}
-	}
-	name := filepath.Base(word)
-	if name == "awk" {
-		return cmp.Or(findProgram(m.getToolPath(), name), findProgram(systemPathValue, "gawk"), findProgram(systemPathValue, name))
-	}
-	return findProgram(m.getToolPath()+systemPathValue, name)
-}
-
-// ListPrecedingPaths returns the absent files in tool directories that a search of PATH for word tries before it finds a program.
-func (m *Manager) ListPrecedingPaths(word string) (paths []string) {
-	for _, directory := range m.config.ToolDirectories {
-		path := directory + "/bin/" + word
-		if strings.Contains(word, "/") || isExecutable(path) {
-			break
-		}
-		if _, err := os.Stat(path); err != nil {
-			paths = append(paths, path)
-		}
-	}
-	return paths
 }
 
 // listExecutedFiles returns path and the chain of its interpreters, as far as the node itself can execute them.
@@ -121,46 +91,4 @@ func readInterpreter(path string) string {
 		}
 	}
 	return ""
-}
-
-// ListEnvironments returns the directories of the conda environments that have word as their name.
-// For a path such as $(dirname "$0")/../envs/NAME/bin, it returns the envs directories, in which that word resolves.
-func (m *Manager) ListEnvironments(word string) (paths []string) {
-	if strings.Contains(word, "/../envs/") {
-		word = ""
-	} else if strings.Contains(word, "/") || strings.Trim(word, ".") == "" {
-		return nil
-	}
-	for _, directory := range m.config.ToolDirectories {
-		if path := m.LocateDirectory(filepath.Join(directory, "envs", word)); path != "" {
-			paths = append(paths, path)
-		}
-	}
-	return paths
-}
-
-// LocateDirectory returns the directory in a tool directory that word names, itself or by its activate script, or "".
-// Other words may be relative to it, through PATH, a variable or cd.
-func (m *Manager) LocateDirectory(word string) string {
-	if path := strings.TrimSuffix(filepath.Clean(word), "/activate"); m.IsInToolDirectory(path) {
-		if info, err := os.Stat(path); err == nil && info.IsDir() {
-			return path
-		}
-	}
-	return ""
-}
-
-// ResolveWord returns the files that word may name in directory. The word may start with the name of a variable.
-func ResolveWord(directory, word string) (paths []string) {
-	names := []string{word, "bin/" + word}
-	if _, name, hasSlash := strings.Cut(word, "/"); hasSlash {
-		names = append(names, name)
-	}
-	for _, name := range names {
-		path := filepath.Join(directory, name)
-		if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 {
-			paths = append(paths, path)
-		}
-	}
-	return paths
 }

@@ -26,8 +26,6 @@ type JobFiles struct {
 	manager        *Manager
 	name           string
 	referenceCount atomic.Int64
-	// initChecksum is nil until Init has succeeded.
-	initChecksum atomic.Pointer[initChecksum]
 
 	// lock is held while the files are prepared, and guards the fields below.
 	lock       chan struct{}
@@ -36,7 +34,7 @@ type JobFiles struct {
 	assetNames         [][]byte
 	hasCompressedAsset bool
 	hasHardLinks       bool
-	// failure fails every task: Init failed, or the assets' names clash.
+	// failure fails every task: Init failed, the assets' names clash, or the host lacks gawk.
 	failure *api.TaskError
 }
 
@@ -93,6 +91,11 @@ func (s *Sandbox) prepareJobFiles(ctx context.Context) error {
 	if err := files.placeAssets(s.spec.Assets); err != nil {
 		return err
 	}
+	// Debian's mawk prints 3000000001 as 3e+09, and no check of a command's text or output finds every such case.
+	if s.spec.lacksGawk {
+		files.failure = &api.TaskError{Code: api.Internal, Message: "a task on the host requires gawk as its awk, " +
+			"which this node lacks; ask an administrator to install gawk, or use --image"}
+	}
 	if s.spec.InitDirectory != "" {
 		hardLinks, err := listHardLinks(s.spec.InitDirectory)
 		if files.hasHardLinks = len(hardLinks) > 0; err != nil {
@@ -110,8 +113,6 @@ func (s *Sandbox) prepareJobFiles(ctx context.Context) error {
 		}
 		if files.failure = failure; failure != nil {
 			failure.Message = "init command: " + failure.Message
-		} else if err := files.recordInitChecksum(ctx, s.spec.Limits.DiskBytes); err != nil {
-			return err
 		}
 	}
 	files.isPrepared = true

@@ -40,13 +40,6 @@ func (m *Manager) describeMountSources() string {
 	return string(description)
 }
 
-// HasOutdatedMounts reports whether an idle sandbox may show other programs than a new one would.
-func (s *Sandbox) HasOutdatedMounts() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.runner != nil && s.runner.mountSources != s.manager.describeMountSources()
-}
-
 // takeSpare returns the zero value if there is no spare that suits spec. It removes the spares of other roots, and those whose mounts are outdated.
 func (m *Manager) takeSpare(spec Spec) spareRunner {
 	for !spec.HasTerminal {

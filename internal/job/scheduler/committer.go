@@ -24,9 +24,6 @@ var batchCounter = counter.Get("result_batches")
 func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
 	err := r.commitWithFiles(stage, batch, func() error {
-		if err := r.failToolMismatches(batch); err != nil {
-			return err
-		}
 		return r.retryTransient(func() error {
 			err := r.commitResults(stage, batch)
 			if rpc.IsTransient(err) {
@@ -43,28 +40,6 @@ func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	default:
 		r.post(func() { r.machine.handleBatch(batch) })
 	}
-}
-
-// checkTools returns nil if outcome was made with the same tools as the stage's first result.
-func (r *runner) checkTools(outcome *jobpb.Outcome) *jobpb.Failure {
-	if sum := outcome.GetToolChecksum(); sum == 0 || r.toolChecksum.CompareAndSwap(0, sum) || r.toolChecksum.Load() == sum {
-		return nil
-	}
-	return jobplan.NewFailure(api.ToolMismatch, "the task's node has another version of a tool, its library or a named file than the node of the phase's first result; "+
-		"retry the job once all nodes have the same tool directories; `mobula admin status` compares their programs")
-}
-
-// failToolMismatches keeps a job from mixing the results of different builds of a tool.
-func (r *runner) failToolMismatches(batch *commitBatch) error {
-	for index := range batch.commits {
-		c := &batch.commits[index]
-		if failure := r.checkTools(c.outcome); failure != nil {
-			if err := c.replaceResult(r.initial.Plan, failure); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
 }
 
 // commitResults sets the outcome and the status of each commit. It may be repeated after a transient error.

@@ -43,14 +43,12 @@ func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitBatch f
 		if publications[index], err = r.publisher.NewPublication(stage, result.Task, result.Body); publications[index] == nil {
 			return err
 		}
-		failure := r.checkTools(outcomes[index])
+		failure, err := publications[index].Reserve(r.ctx)
 		if failure == nil {
-			if failure, err = publications[index].Reserve(r.ctx); failure == nil {
-				return err
-			}
-			if err := publications[index].Release(r.ctx); err != nil {
-				return err
-			}
+			return err
+		}
+		if err := publications[index].Release(r.ctx); err != nil {
+			return err
 		}
 		hasFailed[index] = true
 		c := &batch.commits[positions[index]]

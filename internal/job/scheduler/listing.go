@@ -36,7 +36,11 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
 	go r.countInputsAfterPause(ctx)
-	reusable, err := r.loadReusableOutputs()
+	record, err := r.prepareEnvironment()
+	if err != nil {
+		return err
+	}
+	reusable, err := r.loadReusableOutputs(record)
 	if err != nil {
 		return err
 	}
@@ -122,13 +126,13 @@ func (r *runner) countInputsAfterPause(ctx context.Context) {
 }
 
 // loadReusableOutputs waits until the scheduler has memory for the results that the job may reuse, and charges them to the budget.
-func (r *runner) loadReusableOutputs() (reusable service.ReusableOutputs, err error) {
+func (r *runner) loadReusableOutputs(record *jobpb.Record) (reusable service.ReusableOutputs, err error) {
 	load := func() (err error) {
-		reusable, err = service.ListReusableOutputs(r.ctx, r.objects.Metadata, r.initial)
+		reusable, err = service.ListReusableOutputs(r.ctx, r.objects.Metadata, record)
 		r.memory.reusableSize.Add(reusable.EstimateSize())
 		return err
 	}
-	isSmall, err := r.hasFewResults(0, r.initial.Plan.ReusedJobId, r.initial.RetryOfId)
+	isSmall, err := r.hasFewResults(0, record.Plan.ReusedJobId, record.RetryOfId)
 	if isSmall {
 		err = load()
 	}

@@ -50,10 +50,10 @@ type runner struct {
 	abortReason string
 	// upstreamCounts has the counts of the stages before the current one.
 	upstreamCounts atomic.Pointer[[]stageCounts]
-	// toolChecksum is that of the stage's first successful result.
-	toolChecksum atomic.Uint32
-	ctx          context.Context
-	stop         context.CancelCauseFunc
+	// initResult is nil until the record has one.
+	initResult atomic.Pointer[jobpb.InitResult]
+	ctx        context.Context
+	stop       context.CancelCauseFunc
 
 	// claimed and listed are closed when the claim has committed, and when the input count is known.
 	claimed, listed chan struct{}
@@ -72,7 +72,9 @@ type runner struct {
 
 	machine   *machine
 	isClaimed bool
-	stage     uint32
+	// isRunningInit is set while the init command is the only task of the machine.
+	isRunningInit bool
+	stage         uint32
 	// inputCounts are the counts of stage 0, once a later stage has begun.
 	inputCounts stageCounts
 	// inputCount counts the listed inputs. totalInputCount is set only if the listing has paused.
@@ -212,7 +214,11 @@ func (r *runner) performActions() {
 		r.outbox.Push(exchange)
 	}
 	for _, batch := range batches {
-		go r.sendBatch(r.stage, batch)
+		if r.isRunningInit {
+			go r.commitInit(batch)
+		} else {
+			go r.sendBatch(r.stage, batch)
+		}
 	}
 }
 
@@ -237,7 +243,7 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 	}
 	// A session has its own timeout. The pings of its first request close a connection that has gone silent.
 	session, method := request.Session, exchangeWithoutPings
-	request.IntermediateQuota = intermediateQuota
+	request.IntermediateQuota, request.Init = intermediateQuota, r.initResult.Load()
 	if request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota; sent.opensSession {
 		request.Plan, method = r.initial.Plan, job.ExchangeMethod
 	}
@@ -309,6 +315,6 @@ func (r *runner) getProgress() *jobpb.Progress {
 		EndedReducerCount: reducerCounts.succeeded + reducerCounts.failed, FailedReducerCount: reducerCounts.failed, CpuUs: r.machine.cpuMicroseconds,
 		InputCount: max(r.inputCount, r.totalInputCount), SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
 		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, ReusedCount: counts.reused,
-		Waiting: cmp.Or(r.listing.waiting, r.machine.describeWaiting(), r.describeQuotaWait()), Stderr: r.machine.stderr.Summarize(),
+		Waiting: cmp.Or(r.listing.waiting, r.machine.describeWaiting(), r.describeQuotaWait(), r.describeInitWait()), Stderr: r.machine.stderr.Summarize(),
 	}
 }

@@ -190,7 +190,6 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 	finished := rowKeySet{}
 	var counts stageCounts
 	var hasOldSplitResult bool
-	r.toolChecksum.Store(0)
 	scanResults := func() error {
 		return r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			var rowsWithFiles []*metadatapb.TaskResult
@@ -205,7 +204,6 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 				}
 				finished.addKey(row.Task)
 				counts.add(outcome)
-				r.toolChecksum.CompareAndSwap(0, outcome.ToolChecksum)
 				if outcome.HasStderr {
 					r.post(func() { r.machine.stderr.Add(outcome) })
 				}

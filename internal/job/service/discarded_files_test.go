@@ -38,27 +38,6 @@ func TestFailedSplitTaskLeavesNoStagedFiles(t *testing.T) {
 	f.requireNoStagedFiles(f.submitJob(spec))
 }
 
-func TestToolMismatchLeavesNoStagedFiles(t *testing.T) {
-	t.Parallel()
-	for _, restartsNode := range []bool{false, true} {
-		f := newGatedFixture(t)
-		f.putNumbers(3)
-		f.cordonWest()
-		f.installTool("bin/aligner", "#!/bin/sh\necho 1\n")
-		spec := f.newPublishingSpec(mapPhase(`read n; case $n in 001) ` + f.gateCommand + `;; 002) sleep 1000;; esac; aligner; : >"$MOBULA_OUTPUT_DIR/$n"`))
-		spec.Limits.CPU = 0.5 // All three tasks run at once, so the two that block cannot keep the first from starting.
-		id := f.submitJob(spec)
-		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
-		f.installTool("bin/aligner", "#!/bin/sh\necho 2\n")
-		if restartsNode { // Only the scheduler then knows the first version.
-			f.cluster.KillNode("east-storage-1")
-			f.cluster.StartNode("east-storage-1")
-		}
-		f.openGate()
-		f.requireNoStagedFiles(id)
-	}
-}
-
 func TestKnownBugCrashedNodeLeavesStagedFiles(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)

@@ -32,10 +32,16 @@ func keepsMapOutputs(record *jobpb.Record, now time.Time) bool {
 		now.Sub(time.UnixMilli(record.EndedUnixMs)) < pinRetention
 }
 
-// deleteIntermediates deletes what an ended job does not keep. A job of one stage has at most
+// deleteIntermediates deletes what an ended job does not keep. Besides the files of its init command, a job of one stage has at most
 // the staged files of attempts that did not count, which are left to SweepIntermediates.
 func deleteIntermediates(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) (err error) {
 	plan := record.Plan
+	if archive := record.Init.GetArchive(); archive != nil {
+		location := publish.GetInitLocation(plan, archive)
+		if err := records.DeletePrefix(ctx, location.Bucket.Id, location.Key); err != nil {
+			return err
+		}
+	}
 	if !keepsMapOutputs(record, now) && len(plan.Stages) > 1 {
 		return records.DeletePrefix(ctx, jobplan.GetIntermediateBucket(plan).Id, jobplan.GetIntermediateRoot(plan))
 	}

@@ -60,38 +60,29 @@ func TestReuseCoversARelativeToolDirectory(t *testing.T) {
 	require.Equal(t, "new", f.runJob(spec))
 }
 
-func TestReuseFindsToolsThatAreNamedIndirectly(t *testing.T) {
+// The file that changes is on one node only, and no command names it.
+func TestReuseOnTheHostTakesNothingAfterAnyChange(t *testing.T) {
 	t.Parallel()
-	f := newGatedFixture(t)
-	f.putNumbers(1)
-	var barcodes strings.Builder
-	for index := range 60_000 {
-		fmt.Fprintln(&barcodes, index)
-	}
-	f.putObjects(map[string]string{"barcodes": barcodes.String(), "call.bash": "aligner\n"})
-	installVersion := func(version string) (otherDirectory string) {
-		f.installTool("bin/aligner", "#!/bin/sh\necho "+version)
-		return filepath.Dir(f.installTool("envs/bin/variants", "#!/bin/sh\necho "+version))
-	}
-	environment := []string{"PATH=" + installVersion("old") + ":/usr/bin:/bin"}
-	specs := map[string]api.JobSpec{}
-	for _, command := range []string{"bash call.bash", "${ALIGNER:-aligner}", "variants", "echo unrelated"} {
-		spec := f.newSpec(mapPhase(command))
-		switch command {
-		case "bash call.bash":
-			spec.Assets = []api.Asset{{URL: f.getURL("barcodes")}, {URL: f.getURL("call.bash")}}
-		case "variants":
-			spec.Environment = environment
+	directory := createToolDirectory(t)
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
+		if config.Site == "west" {
+			config.ToolDirectories = []string{directory}
 		}
-		status, _ := f.runToEnd(spec, api.JobSucceeded)
-		spec.Reuse = status.ID
-		specs[command] = spec
-	}
-	installVersion("new")
-	for command, spec := range specs {
-		status, _ := f.runToEnd(spec, api.JobSucceeded)
-		require.Equal(t, command == "echo unrelated", status.ReusedCount == 1, command)
-	}
+	}}))
+	path := gatedFixture{fixture: f, gatePath: directory + "/open"}.installTool("lib/__pycache__/module", "1")
+	f.putNumbers(8)
+	spec := f.newSpec(mapPhase("cat"))
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	spec.Reuse = status.ID
+	status, _ = f.runToEnd(spec, api.JobSucceeded)
+	require.EqualValues(t, 8, status.ReusedCount)
+	info, err := os.Stat(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte("2"), 0))
+	require.NoError(t, os.Chtimes(path, info.ModTime(), info.ModTime()))
+	spec.Reuse = status.ID
+	status, _ = f.runToEnd(spec, api.JobSucceeded)
+	require.Zero(t, status.ReusedCount)
 }
 
 func TestTaskThatIsNotReusedMayRepeatItsFiles(t *testing.T) {
@@ -131,42 +122,6 @@ func TestReuseNoticesChangedDataFiles(t *testing.T) {
 	}
 }
 
-func TestToolThatIsReplacedDuringAJobFailsItsTasks(t *testing.T) {
-	t.Parallel()
-	f := newGatedFixture(t)
-	f.putNumbers(2)
-	f.cluster.KillNode("west-storage-1")
-	f.installTool("bin/aligner", "#!/bin/sh\necho version 1\n")
-	id := f.submitJob(f.newSpec(mapPhase("if grep -q 001; then " + f.gateCommand + "; fi; aligner")))
-	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
-	f.installTool("bin/aligner", "#!/bin/sh\necho version 2\n")
-	f.openGate()
-	_, results := f.waitForEnd(id, api.JobFailed)
-	require.Equal(t, api.ToolMismatch, results[1].Error.Code)
-	retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
-	require.NoError(t, err)
-	f.waitForEnd(retryID, api.JobSucceeded)
-	require.Equal(t, "version 2\nversion 2\n", f.readOutputs(retryID))
-}
-
-func TestToolThatShadowsASystemProgramDuringAJobFailsItsTasks(t *testing.T) {
-	t.Parallel()
-	f := newGatedFixture(t)
-	f.putNumbers(1)
-	f.cluster.KillNode("west-storage-1")
-	for command, expectedState := range map[string]api.JobState{"cksum": api.JobFailed, "/usr/bin/cksum": api.JobSucceeded, "wc": api.JobSucceeded} {
-		id := f.submitJob(f.newSpec(mapPhase("echo started >&2; " + f.gateCommand + "; " + command)))
-		f.waitForLog(id, "started")
-		path := f.installTool("bin/cksum", "#!/bin/sh\necho new\n")
-		f.openGate()
-		if _, results := f.waitForEnd(id, expectedState); expectedState == api.JobFailed {
-			require.Equal(t, api.ToolMismatch, results[0].Error.Code)
-		}
-		require.NoError(t, os.Remove(path))
-		require.NoError(t, os.Remove(f.gatePath))
-	}
-}
-
 func TestReuseNoticesASwitchedLinkAboveAToolDirectory(t *testing.T) {
 	t.Parallel()
 	root := createToolDirectory(t)
@@ -186,7 +141,7 @@ func TestReuseNoticesASwitchedLinkAboveAToolDirectory(t *testing.T) {
 	require.Equal(t, "v2", f.runJob(spec))
 }
 
-func TestKnownBugReuseMissesARenamedParentOfAToolDirectory(t *testing.T) {
+func TestReuseNoticesARenamedParentOfAToolDirectory(t *testing.T) {
 	t.Parallel()
 	root := createToolDirectory(t)
 	tools := gatedFixture{fixture: &fixture{T: t}, gatePath: root + "/open"}
@@ -199,55 +154,12 @@ func TestKnownBugReuseMissesARenamedParentOfAToolDirectory(t *testing.T) {
 	require.NoError(t, os.Rename(root+"/current", root+"/previous"))
 	require.NoError(t, os.Rename(root+"/next", root+"/current"))
 	spec.Reuse = status.ID
-	var violation error
-	if output := f.runJob(spec); output == "v1" {
-		violation = fmt.Errorf("the output %q of the replaced file was reused", output)
-	}
-	testenv.ExpectBug(t, "K14", violation)
-}
-
-func TestKnownBugJobMissesAProgramThatIsAddedToItsEnvironment(t *testing.T) {
-	t.Parallel()
-	f := newGatedFixture(t)
-	f.putNumbers(2)
-	f.cluster.KillNode("west-storage-1")
-	directory := filepath.Dir(f.installTool("envs/calls/bin/other", "#!/bin/sh\n"))
-	f.installTool("bin/aligner", "echo 1\n")
-	id := f.submitJob(f.newSpec(mapPhase("if grep -q 001; then " + f.gateCommand + "; fi; PATH=" + directory + ":$PATH bash aligner")))
-	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
-	f.installTool("envs/calls/bin/aligner", "echo 2\n")
-	f.openGate()
-	f.waitForEnd(id, api.JobSucceeded)
-	var violation error
-	if output := f.readOutputs(id); output == "1\n2\n" {
-		violation = fmt.Errorf("the output %q comes from two programs", output)
-	}
-	testenv.ExpectBug(t, "K14", violation)
-}
-
-func TestJobNeverMixesTheVersionsOfANamedFile(t *testing.T) {
-	t.Parallel()
-	for _, restartsNode := range []bool{false, true} {
-		f := newGatedFixture(t)
-		f.putNumbers(2)
-		f.cluster.KillNode("west-storage-1")
-		path := f.installTool("genome.fa", "old\n")
-		require.NoError(t, os.Chmod(path, 0o644))
-		id := f.submitJob(f.newSpec(mapPhase("if grep -q 001; then " + f.gateCommand + "; fi; cat " + path)))
-		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
-		require.NoError(t, os.WriteFile(path, []byte("new\n"), 0))
-		if restartsNode { // Only the scheduler then knows the first version, as if another node had it.
-			f.cluster.KillNode("east-storage-1")
-			f.cluster.StartNode("east-storage-1")
-		}
-		f.openGate()
-		_, results := f.waitForEnd(id, api.JobFailed)
-		require.Equal(t, api.ToolMismatch, results[1].Error.Code)
-		retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
-		require.NoError(t, err)
-		f.waitForEnd(retryID, api.JobSucceeded)
-		require.Equal(t, "new\nnew\n", f.readOutputs(retryID))
-	}
+	status, _ = f.runToEnd(spec, api.JobSucceeded)
+	require.Equal(t, "v2", f.readOutputs(status.ID))
+	spec.Reuse = f.submitJob(spec)
+	f.waitForEnd(spec.Reuse, api.JobSucceeded)
+	status, _ = f.runToEnd(spec, api.JobSucceeded)
+	require.EqualValues(t, 1, status.ReusedCount)
 }
 
 // waitForLog waits until a running task has written text to its stderr.
@@ -258,68 +170,7 @@ func (f *fixture) waitForLog(id, text string) {
 	})
 }
 
-func TestToolMismatchCoversSelectedDirectories(t *testing.T) {
-	t.Parallel()
-	f := newGatedFixture(t)
-	f.putNumbers(1)
-	f.cluster.KillNode("west-storage-1")
-	f.installTool("envs/variants/bin/activate", "PATH=${BASH_SOURCE%/*}:$PATH\n")
-	f.installTool("bin/conda", "#!/bin/sh\n\"${0%/*}/../envs/$3/bin/$4\"\n")
-	f.installTool("bin/by-file", "#!/bin/sh\nexec \"$(dirname \"$0\")/../envs/variants/bin/aligner\"\n")
-	f.installTool("bin/by-path", "#!/bin/sh\nPATH=${0%/*}/../envs/variants/bin aligner\n")
-	f.installTool("bin/by-variable", "#!/bin/sh\nB=$(dirname $0); E=$B/../envs/variants; $E/bin/aligner\n")
-	directory := filepath.Join(filepath.Dir(f.gatePath), "envs/variants")
-	for _, command := range []string{
-		"PATH=%s/bin:$PATH; aligner", "B=%s/bin; $B/aligner", "E=%s; ${E}/bin/aligner", "E=%s; PATH=$E/bin:$PATH aligner", "cd %s/bin; ./aligner",
-		"source %s/bin/activate; aligner", "conda run -n variants aligner", "for name in variants; do conda run -n $name aligner; done",
-		"by-file", "by-path", "by-variable",
-	} {
-		f.installTool("envs/variants/bin/aligner", "#!/bin/sh\necho 1\n")
-		require.NoError(t, os.RemoveAll(f.gatePath))
-		id := f.submitJob(f.newSpec(mapPhase(strings.ReplaceAll(command, "%s", directory) + "; echo started >&2; " + f.gateCommand)))
-		f.waitForLog(id, "started")
-		f.installTool("envs/variants/bin/aligner", "#!/bin/sh\necho 2\n")
-		f.openGate()
-		_, results := f.waitForEnd(id, api.JobFailed)
-		require.Equal(t, api.ToolMismatch, results[0].Error.Code, command)
-	}
-}
-
-func TestToolMismatchCoversUnusualNames(t *testing.T) {
-	t.Parallel()
-	f := newGatedFixture(t)
-	f.putNumbers(1)
-	f.cluster.KillNode("west-storage-1")
-	for name, command := range map[string]string{
-		"envs/calls/data.txt": "T=%s; cd $T/envs/calls; cat data.txt", "ref/Genome": "cd %s/ref; cat Genome", "ref/wc": "cat %s/ref/wc", "ref@2/data": "cat %s/ref@2/data",
-	} {
-		require.NoError(t, os.Chmod(f.installTool(name, "1"), 0o644))
-		require.NoError(t, os.RemoveAll(f.gatePath))
-		id := f.submitJob(f.newSpec(mapPhase(fmt.Sprintf(command, filepath.Dir(f.gatePath)) + "; echo started >&2; " + f.gateCommand)))
-		f.waitForLog(id, "started")
-		f.installTool(name, "2")
-		f.openGate()
-		_, results := f.waitForEnd(id, api.JobFailed)
-		require.Equal(t, api.ToolMismatch, results[0].Error.Code, command)
-	}
-}
-
-func TestKnownBugUnusedEnvironmentFailsAJob(t *testing.T) {
-	t.Parallel()
-	f := newGatedFixture(t)
-	f.putNumbers(1)
-	f.installTool("envs/aligner/bin/aligner", "#!/bin/sh\necho 2\n")
-	directory := filepath.Dir(f.installTool("envs/aligner-1/bin/aligner", "#!/bin/sh\necho 1\n"))
-	id := f.submitJob(f.newSpec(mapPhase("PATH=" + directory + " aligner; echo started >&2; " + f.gateCommand)))
-	f.waitForLog(id, "started")
-	f.installTool("envs/aligner/bin/aligner", "#!/bin/sh\necho 3\n")
-	f.openGate()
-	_, results := f.waitForEnd(id, api.JobFailed)
-	require.Equal(t, api.ToolMismatch, results[0].Error.Code)
-	testenv.ExpectBug(t, "N273", fmt.Errorf("the task failed: %s", results[0].Error.Message))
-}
-
-func TestNoSandboxKeepsAReplacedToolDirectory(t *testing.T) {
+func TestNoSpareSandboxKeepsAReplacedToolDirectory(t *testing.T) {
 	t.Parallel()
 	root := createToolDirectory(t)
 	tools, link := gatedFixture{fixture: &fixture{T: t}, gatePath: root + "/open"}, root+"/current"
@@ -334,74 +185,6 @@ func TestNoSandboxKeepsAReplacedToolDirectory(t *testing.T) {
 	f.cluster.KillNode("west-storage-1")
 	selectVersion("v2")
 	require.Equal(t, "v2\n", f.runJob(f.newSpec(mapPhase("aligner"))))
-
-	id := f.submitJob(f.newSpec(mapPhase("echo started >&2; until [ -e "+link+"/open ]; do sleep 0.1; done"), reducePhase("aligner", 1)))
-	f.waitForLog(id, "started")
-	selectVersion("v3")
-	tools.installTool("v3/open", "")
-	tools.installTool("v2/open", "")
-	f.waitForEnd(id, api.JobSucceeded)
-	require.Equal(t, "v3\n", f.readOutputs(id))
-}
-
-func TestToolThatIsReplacedDuringAReduceFailsIt(t *testing.T) {
-	t.Parallel()
-	f := newGatedFixture(t)
-	f.putNumbers(1)
-	f.installTool("bin/aligner", "#!/bin/sh\necho version 1\n")
-	f.cluster.KillNode("west-storage-1")
-	// Only one of the two reducers gets the line.
-	id := f.submitJob(f.newSpec(reducePhase("if grep -q 000; then "+f.gateCommand+"; fi; aligner", 2)))
-	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.EndedReducerCount == 1 })
-	f.installTool("bin/aligner", "#!/bin/sh\necho version 2\n")
-	f.openGate()
-	status, _ := f.waitForEnd(id, api.JobFailed)
-	require.EqualValues(t, 1, status.FailedReducerCount)
-}
-
-// runOnBothSites starts a job whose first input runs in the east, and whose second runs in the west under the scheduler's successor.
-// Each site has its own tool directory, whose file of this name holds the site's name after prefix.
-func runOnBothSites(t *testing.T, name, prefix string) (f *fixture, id string) {
-	directories := map[string]string{}
-	for _, site := range []string{"east", "west"} {
-		tools := gatedFixture{fixture: &fixture{T: t}, gatePath: createToolDirectory(t) + "/open"}
-		tools.installTool("bin/aligner", "#!/bin/sh\ncat \"${0%/*}\"/../data\n")
-		tools.installTool(name, prefix+site)
-		directories[site] = filepath.Dir(tools.gatePath)
-	}
-	f = newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
-		config.TaskSlots, config.ToolDirectories = 2, []string{directories["east"]}
-		if config.Site == "west" {
-			config.ToolDirectories = []string{directories["west"]}
-		}
-	}}))
-	f.putNumbers(2)
-	f.cluster.KillNode("west-storage-1")
-	id = f.submitJob(f.newSpec(mapPhase("if grep -q 001 && [ $(aligner) = east ]; then sleep 1000; fi; aligner")))
-	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
-	f.cluster.KillNode("east-gateway-1")
-	f.cluster.KillNode("east-storage-1")
-	f.cluster.StartNode("west-storage-1")
-	f.useGateway("west")
-	return f, id
-}
-
-func TestJobNeverMixesTheToolsOfTwoNodes(t *testing.T) {
-	t.Parallel()
-	f, id := runOnBothSites(t, "bin/aligner", "#!/bin/sh\necho ")
-	_, results := f.waitForEnd(id, api.JobFailed)
-	require.Equal(t, api.ToolMismatch, results[1].Error.Code)
-}
-
-func TestKnownBugJobMixesTheDataFilesOfTwoNodes(t *testing.T) {
-	t.Parallel()
-	f, id := runOnBothSites(t, "data", "")
-	f.waitForEnd(id, api.JobSucceeded)
-	var violation error
-	if output := f.readOutputs(id); output == "eastwest" {
-		violation = fmt.Errorf("the output %q comes from two versions of an installed file", output)
-	}
-	testenv.ExpectBug(t, "K14", violation)
 }
 
 func TestDamagedCachedAssetIsFetchedAgain(t *testing.T) {

@@ -32,7 +32,7 @@ func (a *Administrator) describeTools(ctx context.Context, v view) (warnings []s
 		}
 	}
 	if slices.Sort(withoutGawk); len(withoutGawk) > 0 {
-		appendFormatted(&warnings, "awk is not gawk, and may print large integers wrongly, on %s", formatNames(withoutGawk))
+		appendFormatted(&warnings, "awk is not gawk, so tasks without an image fail, on %s", formatNames(withoutGawk))
 	}
 	if len(namesByDigest) <= 1 {
 		return warnings
