@@ -35,6 +35,13 @@ type ClusterStatus struct {
 	TwoSiteDurability bool `json:"two_site_durability"`
 	// Recovery is absent while a shard does not answer.
 	Recovery *RecoveryStatus `json:"recovery,omitempty"`
+	// SingleCopyCount and SingleCopyBytes describe the objects with one copy in the remaining site while the other is removed.
+	// MoreMayHaveSingleCopy is set until every shard has been scanned, which includes making the second copies.
+	SingleCopyCount       int64 `json:"single_copy_count,omitempty"`
+	SingleCopyBytes       int64 `json:"single_copy_bytes,omitempty"`
+	MoreMayHaveSingleCopy bool  `json:"more_may_have_single_copy,omitempty"`
+	// RemovalIsTemporary is ChangeRequest.Temporary of that removal.
+	RemovalIsTemporary bool `json:"removal_is_temporary,omitempty"`
 	// Warning is set if the gateway reaches no majority and reports its cached map.
 	Warning    string        `json:"warning,omitempty"`
 	MapVersion uint64        `json:"map_version"`

@@ -1108,6 +1108,10 @@ components:
         tool_warnings: {type: array, items: {type: string}, description: "Nodes that lack gawk, or whose tasks see other programs than most."}
         diverged_nodes: {type: array, items: {type: string}, description: Metadata nodes of the other half after each site has removed the other.}
         two_site_durability: {type: boolean, description: False from the removal of a site until its restoration has ended. After a restore it can also be false while copies may be missing.}
+        single_copy_count: {type: integer, description: The objects with one copy in the remaining site while the other is removed.}
+        single_copy_bytes: {type: integer}
+        more_may_have_single_copy: {type: boolean, description: Some shard has not been scanned since the removal or its last election.}
+        removal_is_temporary: {type: boolean}
         groups: {type: array, items: {$ref: "#/components/schemas/GroupStatus"}}
         recovery: {$ref: "#/components/schemas/RecoveryStatus"}
         map_version: {type: integer}
@@ -1153,6 +1157,7 @@ components:
         apply: {type: boolean, description: Without it nothing changes.}
         force: {type: boolean}
         accept_data_loss: {type: boolean, description: Permits a forced removal that can lose a confirmed write.}
+        temporary: {type: boolean, description: The removal of a site gives only new objects a second copy in the other site.}
     ChangePlan:
       type: object
       properties:

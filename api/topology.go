@@ -79,6 +79,8 @@ type ChangeRequest struct {
 	Force bool `json:"force"`
 	// AcceptDataLoss permits a change that can lose a confirmed write. Force alone never does.
 	AcceptDataLoss bool `json:"accept_data_loss,omitempty"`
+	// Temporary makes the removal of a site give only new objects a second copy in the other site.
+	Temporary bool `json:"temporary,omitempty"`
 }
 
 // ChangePlan describes a change to a node or a site.

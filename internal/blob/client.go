@@ -116,7 +116,12 @@ func (c *Client) Compose(ctx context.Context, node rpc.NodeID, id *blobpb.WriteI
 
 // Replicate makes node fetch source from its copies, verify it and store it as copy id, with the same label. It may take minutes.
 func (c *Client) Replicate(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, source *blobpb.Blob) error {
-	_, err := replicateMethod.Call(ctx, c.transport, node, &blobpb.ReplicateRequest{Id: id, Source: source})
+	return c.ReplicateWithReserve(ctx, node, id, source, 0)
+}
+
+// ReplicateWithReserve is Replicate that fails with NoSpace unless the node keeps minFreeBytes.
+func (c *Client) ReplicateWithReserve(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, source *blobpb.Blob, minFreeBytes int64) error {
+	_, err := replicateMethod.Call(ctx, c.transport, node, &blobpb.ReplicateRequest{Id: id, Source: source, MinFreeBytes: minFreeBytes})
 	return err
 }
 

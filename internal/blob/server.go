@@ -31,6 +31,8 @@ type server struct {
 
 	readSlots, replicationSlots chan struct{}
 	chunkCount, commitCount     atomic.Int32
+	// replicatingBytes is the size of the replications in progress that must leave free space.
+	replicatingBytes atomic.Int64
 }
 
 // Serve registers the store's methods on transport. client fetches the sources of Replicate.
@@ -274,6 +276,12 @@ func (s *server) handleReplicate(ctx context.Context, request *blobpb.ReplicateR
 	}
 	if s.store.hasCopy(ctx, request.Id, sum) {
 		return nil
+	}
+	if request.MinFreeBytes > 0 {
+		defer s.replicatingBytes.Add(-size)
+		if err := s.store.space.checkFreeBytes(s.replicatingBytes.Add(size) + request.MinFreeBytes); err != nil {
+			return err
+		}
 	}
 	source, label, err := s.client.openWithLabel(ctx, request.Source)
 	if err == nil {

@@ -26,9 +26,15 @@ func newAdminNodeCommand() *cobra.Command {
 }
 
 func newAdminSiteCommand() *cobra.Command {
-	return newGroupCommand("site", "Continue without a lost data site, and restore it",
-		newRemovalCommand("remove SITE", "Resume writes in the other data site alone",
-			"recover without a quorum; the site must be down, not merely cut off", (*client.Client).RemoveSite),
+	var isTemporary bool
+	remove := newRemovalCommand("remove SITE", "Resume writes in the other data site alone",
+		"recover without a quorum; the site must be down, not merely cut off",
+		func(c *client.Client, ctx context.Context, site string, request api.ChangeRequest) (*api.ChangePlan, error) {
+			request.Temporary = isTemporary
+			return c.RemoveSite(ctx, site, request)
+		})
+	remove.Flags().BoolVar(&isTemporary, "temporary", false, "the site will return; give only new objects a second copy in the other site")
+	return newGroupCommand("site", "Continue without a lost data site, and restore it", remove,
 		newChangeCommand("add SITE", "Restore a removed site's replicas and copies", "", (*client.Client).AddSite),
 	)
 }

@@ -124,7 +124,7 @@ func TestMutationsNeedBothSites(t *testing.T) {
 	require.NoError(t, gateway.SetDataSites(ctx, []string{"east"}))
 	_, err = gateway.CreateBucket(ctx, "after-removal", cluster.AdministratorID)
 	require.NoError(t, err)
-	ids, err := gateway.ChooseNodes(cluster.PlacementRequest{CopiesPerSite: 1})
+	ids, err := gateway.ChooseNodes(cluster.PlacementRequest{CopiesPerSite: gateway.GetMap().CountCopiesPerSite(0)})
 	require.NoError(t, err)
 	require.ElementsMatch(t, []rpc.NodeID{c.GetNode("east-storage-1").ID, c.GetNode("east-storage-2").ID}, ids)
 }

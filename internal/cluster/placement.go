@@ -27,8 +27,11 @@ const (
 // PlacementRequest describes the copies of one blob.
 type PlacementRequest struct {
 	// Size is negative if it is unknown.
-	Size          int64
+	Size int64
+	// CopiesPerSite comes from Map.CountCopiesPerSite or Map.CountCopiesOfBlob.
 	CopiesPerSite int
+	// IsExtraCopy selects only nodes that stay below ExtraCopyFillPercent.
+	IsExtraCopy bool
 	// Chosen nodes already have, or will have, a copy. Exclude nodes have failed this write.
 	Chosen, Exclude []rpc.NodeID
 	// Site, if set, limits the result to one node of that site, whatever other copies are missing.
@@ -51,6 +54,8 @@ type target struct {
 	id        rpc.NodeID
 	live      bool
 	freeBytes int64
+	// extraCopyBytes is the part of freeBytes that extra copies may take.
+	extraCopyBytes int64
 	// weight is 1 for the average node of a site.
 	weight float64
 	// site is an index into copysets.sites.
@@ -83,6 +88,7 @@ func (p *placement) buildTargets() []target {
 		taskCount := float64(state.status.GetRunningTaskCount()) + float64(state.status.GetQueuedTaskCount())
 		load := min(1, taskCount/(saturatedTasksPerCore*max(1, float64(node.TaskMillicores)/1000)))
 		targets[index] = target{id: rpc.NodeID(node.Id), live: state.isStoreLive(), freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
+		targets[index].extraCopyBytes = ComputeExtraCopySpace(state.status)
 	}
 	for siteIndex, site := range p.getCopysets().sites {
 		var meanWeight float64
@@ -137,11 +143,7 @@ type chooser struct {
 // chooseNodes does no I/O, and changes only the rotation.
 func (p *placement) chooseNodes(request PlacementRequest, isSuspect func(rpc.NodeID) bool) ([]rpc.NodeID, error) {
 	c := chooser{request: request, sets: p.getCopysets(), targets: p.getTargets(), isSuspect: isSuspect}
-	sites := c.sets.sites
-	copiesPerSite := max(request.CopiesPerSite, 1)
-	if len(sites) == 1 {
-		copiesPerSite = max(copiesPerSite, 2)
-	}
+	sites, copiesPerSite := c.sets.sites, request.CopiesPerSite
 	// anchors holds, for each site, a node with a copy whose partners are preferred for the next site.
 	counts, anchors := [2]int{}, [2]int32{-1, -1}
 	for _, id := range request.Chosen {
@@ -228,7 +230,12 @@ func (c *chooser) isEligible(index int32) bool {
 		!slices.Contains(c.request.Chosen, node.id) && !slices.Contains(c.added, node.id)
 }
 
-func (c *chooser) hasSpace(node *target) bool { return node.freeBytes >= max(c.request.Size, 1) }
+func (c *chooser) hasSpace(node *target) bool {
+	if c.request.IsExtraCopy {
+		return node.extraCopyBytes >= max(c.request.Size, 1)
+	}
+	return node.freeBytes >= max(c.request.Size, 1)
+}
 
 // ErrTooFewStorageNodes is the cause of a SiteUnreachable error if the site answers, but cannot keep each copy on a node of its own.
 var ErrTooFewStorageNodes = errors.New("too few storage nodes")

@@ -109,7 +109,7 @@ func TestPlacementErrorsNameTheSiteAndCause(t *testing.T) {
 	clusterMap, nodes := buildStorageCluster(t, 1)
 	for code, state := range map[rpc.Code]liveness{rpc.NoSpace: buildLiveness(4095), rpc.SiteUnreachable: {}} {
 		nodes[rpc.ComputeNodeID("west-storage-0")] = state
-		_, err := buildPlacement(nil, clusterMap, nodes, eastGateway).chooseNodes(PlacementRequest{Size: 4096}, isNeverSuspect)
+		_, err := buildPlacement(nil, clusterMap, nodes, eastGateway).chooseNodes(PlacementRequest{Size: 4096, CopiesPerSite: 1}, isNeverSuspect)
 		require.Equal(t, code, rpc.GetCode(err))
 		require.ErrorContains(t, err, `site "west"`)
 	}
@@ -120,10 +120,11 @@ func TestPlacementSucceedsWheneverEnoughNodesAreEligible(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		clusterMap, nodes := buildStorageCluster(t, rapid.IntRange(0, 40).Draw(r, "nodes per site"))
 		request := PlacementRequest{Size: rapid.SampledFrom([]int64{-1, 0, 4096, 1 << 29}).Draw(r, "size"), CopiesPerSite: rapid.IntRange(1, 2).Draw(r, "copies")}
-		copiesPerSite := request.CopiesPerSite
 		if rapid.Bool().Draw(r, "single site") {
-			clusterMap, copiesPerSite = clusterMap.applyRows(2, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{DataSites: []string{"west"}})}), 2
+			clusterMap = clusterMap.applyRows(2, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{DataSites: []string{"west"}})})
+			request.CopiesPerSite = clusterMap.CountCopiesPerSite(0)
 		}
+		copiesPerSite := request.CopiesPerSite
 		suspects, eligible, chosenCounts := map[rpc.NodeID]bool{}, map[string][]rpc.NodeID{}, map[string]int{}
 		for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
 			switch id := rpc.NodeID(node.Id); rapid.IntRange(0, 7).Draw(r, node.Name) {

@@ -52,30 +52,6 @@ func (m *Map) AcceptsCopies(id rpc.NodeID) bool {
 	return node != nil && node.State == clusterpb.NodeState_NODE_STATE_ACTIVE && slices.Contains(m.GetDataSites(), node.Site)
 }
 
-// CountCopiesPerSite returns the copies that a blob of the bucket needs in each data site. A lone site keeps two.
-func (m *Map) CountCopiesPerSite(bucketID uint64) int {
-	if len(m.GetDataSites()) == 1 {
-		return maxCopiesPerSite
-	}
-	return max(int(m.GetBucketByID(bucketID).GetCopiesPerSite()), 1)
-}
-
-// HasCopiesInEachSite reports whether nodes, which are distinct, include every data site's share of a blob of the bucket.
-func (m *Map) HasCopiesInEachSite(bucketID uint64, nodes []rpc.NodeID) bool {
-	for _, site := range m.GetDataSites() {
-		missingCount := m.CountCopiesPerSite(bucketID)
-		for _, id := range nodes {
-			if m.nodes[id].GetSite() == site {
-				missingCount--
-			}
-		}
-		if missingCount > 0 {
-			return false
-		}
-	}
-	return true
-}
-
 // isTopologyRow selects the rows that a node needs to find the Raft groups.
 func isTopologyRow(row *clusterpb.Row) bool {
 	return row.GetSettings() != nil || row.GetGroup() != nil || row.GetNode().HasRole(clusterpb.Role_ROLE_METADATA)
@@ -114,6 +90,7 @@ func changeTopology(m *Map, change *clusterpb.TopologyChange, formatVersion uint
 		settings.LastJoiningSite = cmp.Or(change.JoiningSite, m.GetLastJoiningSite())
 	}
 	settings.JoiningSite = change.JoiningSite
+	settings.IsRemovalTemporary = change.IsRemovalTemporary && len(settings.DataSites) == 1
 	if change.CompletesSiteReturn {
 		settings.SiteReturnRecoveryVersion, settings.SiteReturnPlacementEpoch = settings.RecoveryVersion, settings.PlacementEpoch
 		settings.SiteReturnGenerationSum = change.GenerationSum

@@ -3,11 +3,14 @@ package maintenance
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -32,7 +35,7 @@ const (
 // A bucket's number can fall and rise again between two calls, which only the placement epoch shows.
 func formatPolicy(clusterMap *cluster.Map) string {
 	var policy strings.Builder
-	fmt.Fprint(&policy, clusterMap.GetDataSites())
+	fmt.Fprint(&policy, clusterMap.GetDataSites(), clusterMap.IsRemovalTemporary())
 	for _, bucket := range clusterMap.ListBuckets() {
 		if bucket.CopiesPerSite > 1 {
 			fmt.Fprint(&policy, " ", bucket.Id, ":", clusterMap.GetPlacementEpoch())
@@ -62,11 +65,11 @@ func (w *shardWorker) observeCluster(context.Context) error {
 	if isActive {
 		w.audit.collectResult(maxAuditInterval)
 		w.startIfDue(w.audit, w.auditRecords)
-	} else {
-		w.audit.stop()
+	} else if w.audit.stop(); w.audit.singleCopies != nil {
+		w.audit = &scan{} // The next leadership counts again.
 	}
-	// The audit covers a removed site, whose nodes share every blob of the shard.
-	w.updateEvacuations(t, func(node nodeState) bool { return isActive && node.leaving && t.isDataSite(node.site) })
+	w.singleCopies.Store(w.audit.singleCopies)
+	w.updateEvacuations(t, func(node nodeState) bool { return isActive && node.leaving })
 	return nil
 }
 
@@ -105,12 +108,17 @@ type scan struct {
 	// cancel and result are set while a pass runs.
 	cancel context.CancelFunc
 	result chan scanResult
+	// singleCopies is that of the last pass that has one.
+	singleCopies *clusterpb.SingleCopies
 }
 
 type scanResult struct {
-	misplacedCount int
-	duration       time.Duration
-	err            error
+	// deferredCount counts the blobs whose extra copy has no space. misplacedCount leaves them out.
+	misplacedCount, deferredCount int64
+	// singleCopies is set if the pass has read all its records, with one data site.
+	singleCopies *clusterpb.SingleCopies
+	duration     time.Duration
+	err          error
 }
 
 func (c *scan) isRunning() bool { return c.cancel != nil }
@@ -129,6 +137,10 @@ func (c *scan) collectResult(maxInterval time.Duration) {
 	}
 	c.stop()
 	result := <-c.result
+	c.singleCopies = cmp.Or(result.singleCopies, c.singleCopies)
+	if result.deferredCount > 0 {
+		maxInterval = min(maxInterval, maxEvacuationInterval)
+	}
 	if result.err != nil {
 		c.retry.postpone(minRescanInterval, max(retryIntervalFactor*result.duration, minRescanInterval))
 		return
@@ -165,14 +177,36 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 	startTime := time.Now()
 	pool := newTransferPool(&w.transfers, w.getRepairBandwidth()/float64(w.objects.Metadata.GetShardCount()))
 	pool.minCost = max(pool.minCost, int64(w.getRepairBandwidth()/maxMovesPerSecond))
+	var refusedCount, singleCount, singleBytes atomic.Int64
+	isLoneSite := w.objects.Member.GetMap().HasLoneSite()
+	countIfSingle := func(t topology, record *metadatapb.BlobRecord) {
+		if isLoneSite && hasSingleCopy(t, record.Blob.GetCopies()) {
+			singleCount.Add(1)
+			singleBytes.Add(record.Blob.Size)
+		}
+	}
 	err := readRecords(ctx, func(page []*metadatapb.BlobRecord) error {
 		for _, record := range page {
-			t, copiesPerSite := *w.topology.Load(), w.objects.Member.GetMap().CountCopiesPerSite(record.BucketId)
-			if planStep(t, copiesPerSite, record.Blob.GetCopies()).isEmpty() {
+			t, clusterMap := *w.topology.Load(), w.objects.Member.GetMap()
+			copiesPerSite := countRequiredCopies(clusterMap, record)
+			next := planStep(t, copiesPerSite, record.Blob.GetCopies())
+			if next.addSite != "" && clusterMap.IsExtraCopy(record.BucketId, len(next.kept)) && record.Blob.Size >= t.maxExtraCopyBytes {
+				result.deferredCount++
+				next = step{}
+			}
+			if next.isEmpty() {
+				countIfSingle(t, record)
 				continue
 			}
 			result.misplacedCount++
-			err := pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error { return w.convergeBlob(ctx, t, copiesPerSite, record) })
+			err := pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
+				defer countIfSingle(t, record)
+				if err := w.convergeBlob(ctx, t, copiesPerSite, record); !errors.Is(err, errNoSpaceForExtraCopy) {
+					return err
+				}
+				refusedCount.Add(1)
+				return nil
+			})
 			if err != nil {
 				return err
 			}
@@ -180,6 +214,10 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 		return nil
 	})
 	result.err = cmp.Or(err, pool.waitForTransfers())
+	result.misplacedCount, result.deferredCount = result.misplacedCount-refusedCount.Load(), result.deferredCount+refusedCount.Load()
+	if err == nil && isLoneSite {
+		result.singleCopies = &clusterpb.SingleCopies{ScannedShardCount: 1, BlobCount: singleCount.Load(), ByteCount: singleBytes.Load()}
+	}
 	result.duration = time.Since(startTime)
 	if ctx.Err() == nil && (result.misplacedCount > 0 || result.err != nil && rpc.GetCode(result.err) == rpc.Internal) {
 		w.logger.Info("placement scan ended", "shard", w.shardID, "misplaced_count", result.misplacedCount, "duration", result.duration, "error", result.err)

@@ -129,7 +129,7 @@ func TestCopiesFollowTheDataSites(t *testing.T) {
 	f.putObjects("key", 60)
 	require.NoError(t, f.objects.Member.SetDataSites(f.ctx, []string{"east"}))
 	f.StopNode("west-storage-1")
-	f.waitForCopies(map[string]int{"east": 2})
+	f.waitForSingleCopies(0)
 	f.putObjects("later", 20)
 
 	f.StartNode("west-storage-1")

@@ -119,25 +119,29 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 	clusterMap := c.Objects.Member.GetMap()
 	for _, record := range page {
 		var problems []*api.FsckProblem
-		copies, siteCounts := record.Blob.GetCopies(), map[string]int{}
+		copies, siteCounts, intactCount := record.Blob.GetCopies(), map[string]int{}, 0
 		for _, stored := range copies {
 			node := clusterMap.GetNode(rpc.NodeID(stored.Node))
 			siteCounts[node.GetSite()]++
-			if kind := kinds[stored]; kind != "" {
+			kind := kinds[stored]
+			if kind == "" {
+				intactCount++
+				continue
+			}
+			if kind != api.ProblemUnreachable {
+				reportDamage(c.Objects, stored)
+			}
+			if !clusterMap.RetainsCopies(rpc.NodeID(stored.Node)) {
 				problems = append(problems, &api.FsckProblem{Kind: kind, Site: node.GetSite(), Node: node.GetName()})
-				if kind != api.ProblemUnreachable {
-					reportDamage(c.Objects, stored)
-				}
 			}
 		}
-		intactCount := len(copies) - len(problems)
 		if record.Blob.IsInline() {
 			if _, err := blob.ReadInline(record.Blob); err != nil {
 				problems = append(problems, &api.FsckProblem{Kind: api.ProblemCorrupt})
 			}
 		}
 		for _, site := range clusterMap.GetDataSites() {
-			if !record.Blob.IsInline() && siteCounts[site] < clusterMap.CountCopiesPerSite(record.BucketId) {
+			if !record.Blob.IsInline() && siteCounts[site] < countRequiredCopies(clusterMap, record) {
 				problems = append(problems, &api.FsckProblem{Kind: api.ProblemUnderreplicated, Site: site})
 			}
 		}

@@ -13,6 +13,13 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
+// errNoSpaceForExtraCopy is no failure: the blob keeps one copy until the lone site has space.
+var errNoSpaceForExtraCopy = rpc.Errorf(rpc.NoSpace, "the storage nodes are at least %d%% full", cluster.ExtraCopyFillPercent)
+
+func countRequiredCopies(clusterMap *cluster.Map, record *metadatapb.BlobRecord) int {
+	return clusterMap.CountCopiesOfBlob(record.BucketId, listNodes(record.Blob.GetCopies()))
+}
+
 // convergeBlob executes steps until the blob has its placement. A blob that changes meanwhile is left to the next scan.
 // A site that cannot take a copy does not keep the other from getting its own.
 func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord) error {
@@ -29,7 +36,7 @@ func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite in
 		if next.addSite == "" {
 			err = s.removeSurplusCopy(ctx, t, copiesPerSite, record, next)
 		} else {
-			added, err = s.addCopyInSite(ctx, t, copiesPerSite, stored, next)
+			added, err = s.addCopyInSite(ctx, t, copiesPerSite, record, next)
 		}
 		if err != nil {
 			failure = ignoreChangedBlob(fmt.Errorf("key %q of bucket %d: %w", record.Key, record.BucketId, err))
@@ -55,9 +62,17 @@ func listNodes(copies []*blobpb.Copy) []rpc.NodeID {
 }
 
 // addCopyInSite chooses among the partners of the kept copies' nodes, so a lost node's copies spread over many.
-func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite int, stored *blobpb.Blob, next step) (*blobpb.Copy, error) {
-	nodes, err := s.objects.Member.ChooseNodes(cluster.PlacementRequest{
-		Size: stored.Size, CopiesPerSite: copiesPerSite, Chosen: listNodes(next.kept), Exclude: listNodes(stored.Copies), Site: next.addSite,
+func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, next step) (added *blobpb.Copy, err error) {
+	member, stored := s.objects.Member, record.Blob
+	isExtraCopy := member.GetMap().IsExtraCopy(record.BucketId, len(next.kept))
+	defer func() {
+		if isExtraCopy && rpc.GetCode(err) == rpc.NoSpace {
+			err = errNoSpaceForExtraCopy
+		}
+	}()
+	nodes, err := member.ChooseNodes(cluster.PlacementRequest{
+		Size: stored.Size, CopiesPerSite: copiesPerSite, IsExtraCopy: isExtraCopy,
+		Chosen: listNodes(next.kept), Exclude: listNodes(stored.Copies), Site: next.addSite,
 	})
 	if err != nil {
 		return nil, err
@@ -65,17 +80,22 @@ func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite i
 	if len(nodes) == 0 {
 		return nil, rpc.Errorf(rpc.Stale, "data sites are no longer %v", t.dataSites)
 	}
-	return s.copyToNode(ctx, stored, nodes[0], next.remove)
+	// Heartbeats lag, so the node checks its space again.
+	var minFreeBytes int64
+	if isExtraCopy {
+		minFreeBytes = cluster.ComputeWriteReserve(member.GetNodeStatus(nodes[0]))
+	}
+	return s.copyToNode(ctx, stored, nodes[0], next.remove, minFreeBytes)
 }
 
 // copyToNode makes a verified copy on node and links it, instead of replaced unless that is nil.
 // After an error the new copy is referenced or an orphan, so nothing is cleaned up here.
-func (s *Service) copyToNode(ctx context.Context, stored *blobpb.Blob, node rpc.NodeID, replaced *blobpb.Copy) (*blobpb.Copy, error) {
+func (s *Service) copyToNode(ctx context.Context, stored *blobpb.Blob, node rpc.NodeID, replaced *blobpb.Copy, minFreeBytes int64) (*blobpb.Copy, error) {
 	ticket := s.objects.Metadata.OpenTicket(stored.Id.Shard)
 	defer ticket.Close()
 	ctx, cancel := withTransferTimeout(ctx, stored.Size)
 	defer cancel()
-	if err := s.objects.Blobs.Replicate(ctx, node, ticket.ID, stored); err != nil {
+	if err := s.objects.Blobs.ReplicateWithReserve(ctx, node, ticket.ID, stored, minFreeBytes); err != nil {
 		return nil, err
 	}
 	return &blobpb.Copy{Node: uint32(node), Id: ticket.ID}, s.objects.Metadata.ReplaceCopy(ctx, ticket, stored, replaced, node)
@@ -103,7 +123,7 @@ func (s *Service) removeSurplusCopy(ctx context.Context, t topology, copiesPerSi
 	if err != nil {
 		return err
 	}
-	if !slices.Equal(clusterMap.GetDataSites(), t.dataSites) || clusterMap.CountCopiesPerSite(record.BucketId) != copiesPerSite {
+	if !slices.Equal(clusterMap.GetDataSites(), t.dataSites) || countRequiredCopies(clusterMap, record) != copiesPerSite {
 		return rpc.Errorf(rpc.Stale, "placement settings changed by map version %d", clusterMap.GetVersion())
 	}
 	return s.objects.Metadata.RemoveCopy(ctx, clusterMap.GetPlacementEpoch(), record.Blob, next.remove)

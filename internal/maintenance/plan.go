@@ -25,6 +25,7 @@ func (t topology) getHolder(stored *blobpb.Copy) nodeState { return t.nodes[rpc.
 
 // planStep returns the next step toward the placement that t and copiesPerSite ask for.
 // It fills every deficit before it removes a surplus, and keeps the copies on live nodes. It adds no copy in skippedSites.
+// The copies on a removed site's active nodes are neither counted nor removed, so that the site has them when it returns.
 func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy, skippedSites ...string) step {
 	if len(copies) == 0 {
 		return step{}
@@ -34,7 +35,7 @@ func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy, skippedSites
 	for _, live := range []bool{true, false} {
 		for _, stored := range copies {
 			switch holder := t.getHolder(stored); {
-			case holder.live != live:
+			case holder.live != live, holder.retainsCopies:
 			case !holder.leaving && t.isDataSite(holder.site) && keptCounts[holder.site] < copiesPerSite:
 				kept = append(kept, stored)
 				keptCounts[holder.site]++
@@ -57,6 +58,17 @@ func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy, skippedSites
 		return step{}
 	}
 	return step{remove: surplus[len(surplus)-1], kept: kept}
+}
+
+// hasSingleCopy reports whether a blob, unless it is inline, has fewer than two copies on nodes of the data sites that stay.
+func hasSingleCopy(t topology, copies []*blobpb.Copy) bool {
+	count := 0
+	for _, stored := range copies {
+		if holder := t.getHolder(stored); !holder.leaving && t.isDataSite(holder.site) {
+			count++
+		}
+	}
+	return len(copies) > 0 && count < 2
 }
 
 // applyStep returns copies without removed and with added. Either may be nil.

@@ -132,7 +132,7 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 				if !w.canConfirmMoves() {
 					return nil
 				}
-				_, err := w.copyToNode(ctx, record.Blob, receiver, record.Copy)
+				_, err := w.copyToNode(ctx, record.Blob, receiver, record.Copy, 0)
 				return ignoreChangedBlob(err)
 			})
 		}

@@ -223,8 +223,13 @@ func (w *storageWorker) restoreCopy(ctx context.Context, record *metadatapb.Blob
 	// The disk is full or keeps failing, so another node of the site takes the copy.
 	clusterMap := w.objects.Member.GetMap()
 	t := readTopology(w.objects.Member, clusterMap)
-	self := t.nodes[w.self]
-	self.leaving = true
-	t.nodes[w.self] = self
-	return w.convergeBlob(ctx, t, clusterMap.CountCopiesPerSite(record.BucketId), record)
+	next := step{addSite: t.nodes[w.self].site, remove: record.Copy}
+	// It replaces only its own copy. Any other change of the record is for the shard's leader.
+	for _, other := range record.Blob.Copies {
+		if other.Node != record.Copy.Node && clusterMap.AcceptsCopies(rpc.NodeID(other.Node)) {
+			next.kept = append(next.kept, other)
+		}
+	}
+	_, err = w.addCopyInSite(ctx, t, len(record.Blob.Copies), record, next)
+	return ignoreChangedBlob(err)
 }

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -29,6 +30,8 @@ type shardWorker struct {
 	// transfers limits the bandwidth of all scans together.
 	transfers pacer
 	topology  atomic.Pointer[topology]
+	// singleCopies is the audit's, while this node leads the shard.
+	singleCopies atomic.Pointer[clusterpb.SingleCopies]
 
 	// Only observeCluster uses these.
 	detector    lossDetector
@@ -38,6 +41,7 @@ type shardWorker struct {
 }
 
 func (s *Service) startShardWorkers(isShardLeader func(shardID uint32) bool) {
+	var workers []*shardWorker
 	for shardID := range s.objects.Metadata.GetShardCount() {
 		w := &shardWorker{
 			Service: s, isShardLeader: isShardLeader, shardID: shardID,
@@ -53,7 +57,21 @@ func (s *Service) startShardWorkers(isShardLeader func(shardID uint32) bool) {
 			return errors.Join(writers.expireDeadWriters(ctx), w.expireByClock(ctx), emptyDeletedBuckets(ctx, s.objects, shardID, false))
 		})
 		w.startLifecycle()
+		workers = append(workers, w)
 	}
+	s.objects.Member.AddStatusSource(func(status *clusterpb.NodeStatus) { status.SingleCopies = sumSingleCopies(workers) })
+}
+
+func sumSingleCopies(workers []*shardWorker) (sum *clusterpb.SingleCopies) {
+	for _, w := range workers {
+		if counts := w.singleCopies.Load(); counts != nil {
+			sum = &clusterpb.SingleCopies{
+				ScannedShardCount: sum.GetScannedShardCount() + counts.ScannedShardCount,
+				BlobCount:         sum.GetBlobCount() + counts.BlobCount, ByteCount: sum.GetByteCount() + counts.ByteCount,
+			}
+		}
+	}
+	return sum
 }
 
 func (s *Service) computeGarbageInterval() time.Duration {

@@ -140,7 +140,7 @@ func (s *simulation) startWriter() {
 
 // startPlanner plans one step for each blob. Each planner has its own opinion of which nodes are live.
 func (s *simulation) startPlanner(isMistaken bool) (stepCount int) {
-	t := topology{s.topology.dataSites, maps.Clone(s.topology.nodes)}
+	t := topology{dataSites: s.topology.dataSites, nodes: maps.Clone(s.topology.nodes)}
 	for node := range rpc.NodeID(len(t.nodes)) {
 		state := t.nodes[node+1]
 		state.live = !isMistaken || s.random.IntN(3) > 0

@@ -3,10 +3,13 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 var errCopyMissing = errors.New("a blob lacks a copy")
@@ -27,4 +30,26 @@ func HasCopiesInSite(ctx context.Context, objects *object.Service, shardID uint3
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// VerifyCopiesInSite makes the nodes of site read every byte of their copies of a shard's blobs. They mark and repair the
+// damaged ones, which HasCopiesInSite then finds. It fails if a node does not answer.
+func VerifyCopiesInSite(ctx context.Context, objects *object.Service, shardID uint32, site string) error {
+	checker := &Checker{Objects: objects, Verify: true}
+	return objects.Metadata.ScanRecords(ctx, shardID, func(page []*metadatapb.BlobRecord) error {
+		clusterMap := objects.Member.GetMap()
+		for _, record := range page {
+			if record.Blob != nil {
+				record.Blob.Copies = slices.DeleteFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool {
+					return clusterMap.GetNode(rpc.NodeID(stored.Node)).GetSite() != site
+				})
+			}
+		}
+		for stored, kind := range checker.checkCopies(ctx, page) {
+			if kind == api.ProblemUnreachable {
+				return rpc.Errorf(rpc.Unreachable, "node %s has not verified its copies", clusterMap.GetNode(rpc.NodeID(stored.Node)).GetName())
+			}
+		}
+		return nil
+	})
 }

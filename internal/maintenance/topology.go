@@ -21,14 +21,18 @@ type nodeState struct {
 	site string
 	live bool
 	// leaving is set if the node's copies must be made again elsewhere.
-	leaving      bool
-	downDuration time.Duration
+	leaving bool
+	// retainsCopies is cluster.Map.RetainsCopies.
+	retainsCopies bool
+	downDuration  time.Duration
 }
 
 // topology is an input of planning. A node that it does not list is in no site.
 type topology struct {
 	dataSites []string
 	nodes     map[rpc.NodeID]nodeState
+	// maxExtraCopyBytes is the size of the largest extra copy that any node can take.
+	maxExtraCopyBytes int64
 }
 
 // readTopology marks the nodes as leaving that the map excludes. It marks none as lost.
@@ -38,7 +42,10 @@ func readTopology(member *cluster.Member, clusterMap *cluster.Map) topology {
 		if id := rpc.NodeID(node.Id); node.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			t.nodes[id] = nodeState{
 				site: node.Site, live: member.IsStoreLive(id), downDuration: member.GetStoreDownDuration(id),
-				leaving: node.State != clusterpb.NodeState_NODE_STATE_ACTIVE || !t.isDataSite(node.Site),
+				leaving: node.State != clusterpb.NodeState_NODE_STATE_ACTIVE, retainsCopies: clusterMap.RetainsCopies(id),
+			}
+			if clusterMap.AcceptsCopies(id) && t.nodes[id].live {
+				t.maxExtraCopyBytes = max(t.maxExtraCopyBytes, cluster.ComputeExtraCopySpace(member.GetNodeStatus(id)))
 			}
 		}
 	}
@@ -57,7 +64,7 @@ type lossDetector struct {
 func (d *lossDetector) markLostNodes(t topology, now time.Time) {
 	nodeCounts, downCounts := map[string]int{}, map[string]int{}
 	for _, node := range t.nodes {
-		if !node.leaving {
+		if !node.leaving && !node.retainsCopies {
 			nodeCounts[node.site]++
 			if !node.live {
 				downCounts[node.site]++
@@ -76,8 +83,11 @@ func (d *lossDetector) markLostNodes(t topology, now time.Time) {
 		}
 	}
 	for id, node := range t.nodes {
-		if !node.live && (min(node.downDuration, now.Sub(d.outageTimes[node.site])) >= d.delay ||
-			min(node.downDuration, now.Sub(d.totalOutageTimes[node.site])) >= outageDelayFactor*d.delay) {
+		if node.live || node.retainsCopies {
+			continue
+		}
+		if min(node.downDuration, now.Sub(d.outageTimes[node.site])) >= d.delay ||
+			min(node.downDuration, now.Sub(d.totalOutageTimes[node.site])) >= outageDelayFactor*d.delay {
 			node.leaving = true
 			t.nodes[id] = node
 		}

@@ -137,9 +137,10 @@ func (r *resolver) ensureTwoCopies(ctx context.Context, write *shard.Pending, du
 // It reads the record again, because another replica may have added a spare since this resolution began.
 func (r *resolver) removeSpareCopies(ctx context.Context, write *shard.Pending, durable *blobpb.Blob) error {
 	clusterMap := r.server.member.GetMap()
-	copiesPerSite, keptCounts := max(int(clusterMap.GetBucketByID(write.BucketID).GetCopiesPerSite()), 1), map[string]int{}
+	copiesPerSite, keptCounts := clusterMap.CountCopiesPerSite(write.BucketID), map[string]int{}
 	getSite := func(stored *blobpb.Copy) string { return clusterMap.GetNode(rpc.NodeID(stored.Node)).GetSite() }
-	kept, surplusCount := &blobpb.Blob{Id: durable.Id, Size: durable.Size, Checksum: durable.Checksum}, len(durable.Copies)-2*copiesPerSite
+	kept := &blobpb.Blob{Id: durable.Id, Size: durable.Size, Checksum: durable.Checksum}
+	surplusCount := len(durable.Copies) - len(clusterMap.GetDataSites())*copiesPerSite
 	if surplusCount < 0 {
 		return nil
 	}
@@ -202,7 +203,7 @@ func (r *resolver) probeCopies(ctx context.Context, write *shard.Pending) []blob
 // replaceCopies completes write's durable copies to a full set, and removes the others from its record.
 func (r *resolver) replaceCopies(ctx context.Context, write *shard.Pending, presences []blobpb.Presence, durable *blobpb.Blob) error {
 	clusterMap := r.server.member.GetMap()
-	request := cluster.PlacementRequest{Size: write.Blob.Size, CopiesPerSite: max(int(clusterMap.GetBucketByID(write.BucketID).GetCopiesPerSite()), 1)}
+	request := cluster.PlacementRequest{Size: write.Blob.Size, CopiesPerSite: clusterMap.CountCopiesPerSite(write.BucketID)}
 	var missing []*blobpb.Copy
 	for position, probed := range write.Blob.Copies {
 		if presences[position] == blobpb.Presence_PRESENCE_DURABLE {

@@ -135,6 +135,7 @@ func (f *topologyFixture) requireObjects(reader *client.Client) {
 }
 
 // checkCopies compares the sites of every object's confirmed copies with expectedSites, which is sorted.
+// checkCopies ignores a site that expectedSites lacks: a removed one keeps the copies that it had.
 func (f *topologyFixture) checkCopies(expectedSites ...string) error {
 	return f.forEachObject(func(ctx context.Context, key string, _ []byte) error {
 		status, err := f.East.StatObject(ctx, topologyBucket, key)
@@ -143,7 +144,9 @@ func (f *topologyFixture) checkCopies(expectedSites ...string) error {
 		}
 		var sites []string
 		for _, stored := range status.Copies {
-			sites = append(sites, stored.Site)
+			if slices.Contains(expectedSites, stored.Site) {
+				sites = append(sites, stored.Site)
+			}
 		}
 		if slices.Sort(sites); !slices.Equal(sites, expectedSites) {
 			return fmt.Errorf("%s has copies %v, expected sites %v", key, status.Copies, expectedSites)

@@ -43,6 +43,8 @@ type Controller struct {
 	// These belong to reconcilePlacement. The count is of the scans under fencedEpoch and fencedGenerationSum.
 	fencedEpoch, fencedGenerationSum uint64
 	restoredShardCount               uint32
+	// verifiedShardCount counts the shards whose copies the joining site has read since it became a data site.
+	verifiedShardCount uint32
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -162,6 +164,11 @@ func fenceShards(ctx context.Context, records *metadata.Client, clusterMap *clus
 // reconcilePlacement fences the shards, in case the author of a change has failed before it did, and ends a site's restoration.
 func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	clusterMap := c.member.GetMap()
+	site := clusterMap.GetJoiningSite()
+	isSiteJoining := slices.Contains(clusterMap.GetDataSites(), site)
+	if !isSiteJoining {
+		c.verifiedShardCount = 0
+	}
 	if !c.isLeader() {
 		return nil
 	}
@@ -171,13 +178,12 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		}
 		c.fencedEpoch, c.fencedGenerationSum, c.restoredShardCount = epoch, generationSum, 0
 	}
-	site := clusterMap.GetJoiningSite()
-	if !slices.Contains(clusterMap.GetDataSites(), site) {
+	if !isSiteJoining {
 		return nil
 	}
 	for ; c.restoredShardCount < clusterMap.GetShardCount(); c.restoredShardCount++ {
 		start := time.Now()
-		if restored, err := maintenance.HasCopiesInSite(ctx, c.objects, c.restoredShardCount, site); !restored {
+		if restored, err := c.hasVerifiedCopies(ctx, c.restoredShardCount, site); !restored {
 			// Repeated scans take at most half of the time.
 			wait.Pause(ctx, time.Since(start))
 			return err
@@ -200,6 +206,19 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	change.JoiningSite, change.CompletesSiteReturn, change.GenerationSum = "", true, c.fencedGenerationSum
 	c.logger.Info("every blob has a copy in both sites again", "site", site)
 	return applyChange(ctx, c.member, change)
+}
+
+// hasVerifiedCopies is maintenance.HasCopiesInSite that also has the site read its copies once, as they may have aged on stopped disks.
+func (c *Controller) hasVerifiedCopies(ctx context.Context, shardID uint32, site string) (bool, error) {
+	hasCopies, err := maintenance.HasCopiesInSite(ctx, c.objects, shardID, site)
+	if !hasCopies || shardID < c.verifiedShardCount {
+		return hasCopies, err
+	}
+	if err := maintenance.VerifyCopiesInSite(ctx, c.objects, shardID, site); err != nil {
+		return false, err
+	}
+	c.verifiedShardCount = shardID + 1
+	return maintenance.HasCopiesInSite(ctx, c.objects, shardID, site)
 }
 
 // isRepairing reports whether a storage node of site that a record names may have lost copies since their scan.

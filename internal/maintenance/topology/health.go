@@ -60,6 +60,7 @@ func evaluateHealth(status *api.ClusterStatus, storageShortages ...string) {
 			readOnly.add("no free space on a live storage node in site", site.Name)
 		}
 	}
+	findSingleCopyProblems(status, &degraded)
 	for _, shortage := range storageShortages {
 		readOnly.add("writes lack live and active storage nodes with free space", shortage)
 	}

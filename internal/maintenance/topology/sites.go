@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
@@ -110,26 +109,6 @@ func (v view) planSiteRemoval(survivingSite string) *clusterpb.TopologyChange {
 	return change
 }
 
-// describeCopying adds what site has to store, so that it holds as much as source does now.
-func (a *Administrator) describeCopying(plan *api.ChangePlan, v view, source, site string) {
-	for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
-		if status := a.member.GetNodeStatus(rpc.NodeID(node.Id)); node.Site == source {
-			plan.CopyCount, plan.ByteCount = plan.CopyCount+int64(status.GetCopyCount()), plan.ByteCount+int64(status.GetStoredBytes())
-		}
-	}
-	for _, id := range listStorageTargets(a.member, v.Map, site) {
-		plan.FreeBytes += a.member.GetNodeStatus(id).GetFreeBytes()
-	}
-	if source != site {
-		plan.CopyCount, plan.ByteCount = plan.CopyCount/loneSiteCopyCount, plan.ByteCount/loneSiteCopyCount
-	}
-	size, free := humanize.IBytes(uint64(plan.ByteCount)), humanize.IBytes(plan.FreeBytes)
-	appendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free", plan.CopyCount, size, site, free)
-	if uint64(plan.ByteCount) > plan.FreeBytes {
-		appendFormatted(&plan.Warnings, "%s do not fit into the %s that are free in site %q; add storage nodes", size, free, site)
-	}
-}
-
 // RemoveSite lets the other data site confirm writes alone. Force first recovers the groups that have no quorum.
 func (a *Administrator) RemoveSite(ctx context.Context, site string, request *api.ChangeRequest) (*api.ChangePlan, error) {
 	deadline := time.Now().Add(electionTimeout)
@@ -185,9 +164,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	}
 	appendFormatted(&plan.Actions, "confirm writes in site %q alone, with two copies on separate nodes", survivingSite)
 	plan.Actions = append(plan.Actions, v.describeChange(v.planSiteRemoval(survivingSite))...)
-	if v.isDataSite(site) {
-		a.describeCopying(plan, v, survivingSite, survivingSite)
-	}
+	a.describeSecondCopies(plan, v, site, survivingSite, request.Temporary)
 	return finishPlan(plan, request, func() error {
 		if len(leaderless) > 0 {
 			if err := a.promoteSurvivors(ctx, request, v, leaderless, survivingSite); err != nil {
@@ -203,7 +180,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 			return rpc.Errorf(rpc.Conflict, "site %q is the only data site", site)
 		}
 		change := current.planSiteRemoval(survivingSite)
-		change.Forced = request.Force
+		change.Forced, change.IsRemovalTemporary = request.Force, request.Temporary
 		if err := a.changeAndFence(ctx, func(ctx context.Context) error { return a.member.ChangeTopology(ctx, change) }); err != nil {
 			return err
 		}
@@ -296,6 +273,6 @@ func (a *Administrator) AddSite(ctx context.Context, site string, request *api.C
 	change.JoiningSite = site
 	plan.Actions = append(plan.Actions, v.describeChange(change)...)
 	appendFormatted(&plan.Actions, "confirm writes in both sites once those replicas vote")
-	a.describeCopying(plan, v, otherSite, site)
+	a.describeSiteReturn(plan, v, site, otherSite)
 	return finishPlan(plan, request, func() error { return applyChange(ctx, a.member, change) })
 }

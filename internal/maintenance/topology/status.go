@@ -63,6 +63,7 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 	if v.GetLastJoiningSite() == "" && v.sumShardGenerations() > 0 && (holdersErr != nil || slices.ContainsFunc(status.Nodes, mayLackCopies)) {
 		status.TwoSiteDurability = false
 	}
+	a.annotateSingleCopies(v, status)
 	status.ToolWarnings = a.describeTools(ctx, v)
 	if !slices.ContainsFunc(status.Nodes, func(node api.NodeStatus) bool { return node.TaskState != "" }) {
 		status.ToolWarnings = append(status.ToolWarnings, "jobs cannot run: no storage node has joined without --no-tasks")

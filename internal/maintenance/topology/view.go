@@ -99,7 +99,10 @@ func (v view) buildLayout(isLost func(rpc.NodeID) bool) *layout {
 
 // buildChange returns the change that assigns planned, and keeps the sites.
 func (v view) buildChange(planned [][]rpc.NodeID) *clusterpb.TopologyChange {
-	change := &clusterpb.TopologyChange{BaseTopologyVersion: v.GetTopologyVersion(), DataSites: v.GetDataSites(), JoiningSite: v.GetJoiningSite()}
+	change := &clusterpb.TopologyChange{
+		BaseTopologyVersion: v.GetTopologyVersion(), DataSites: v.GetDataSites(), JoiningSite: v.GetJoiningSite(),
+		IsRemovalTemporary: v.IsRemovalTemporary(),
+	}
 	for group, replicas := range planned {
 		if !isSameSet(replicas, v.GetReplicas(consensus.GroupID(group))) {
 			change.Groups = append(change.Groups, &clusterpb.Group{Id: uint32(group), Replicas: rpc.ConvertIDs[uint32](replicas)})

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/devcluster"
 	"github.com/mobula-store/mobula/internal/wait"
 	"github.com/mobula-store/mobula/test/history"
@@ -59,13 +60,14 @@ var faults = map[string]func(*run) error{
 	"overlap-metadata":   func(r *run) error { return r.overlapDiskFault(r.chooseNode("metadata")) },
 	"overlap-storage":    func(r *run) error { return r.overlapDiskFault(r.chooseNode("storage")) },
 
-	"lose-metadata":     (*run).loseMetadataNode,
-	"drain-metadata":    func(r *run) error { return r.drainNode("metadata") },
-	"drain-storage":     func(r *run) error { return r.drainNode("storage") },
-	"remove-site":       func(r *run) error { return r.removeSite(false) },
-	"force-remove-site": func(r *run) error { return r.removeSite(true) },
-	"lose-storage":      (*run).loseStorageNode,
-	"add-storage":       func(r *run) error { _, err := r.growCluster(); return err },
+	"lose-metadata":           (*run).loseMetadataNode,
+	"drain-metadata":          func(r *run) error { return r.drainNode("metadata") },
+	"drain-storage":           func(r *run) error { return r.drainNode("storage") },
+	"remove-site":             func(r *run) error { return r.removeSite(api.ChangeRequest{}) },
+	"force-remove-site":       func(r *run) error { return r.removeSite(api.ChangeRequest{Force: true}) },
+	"temporarily-remove-site": func(r *run) error { return r.removeSite(api.ChangeRequest{Temporary: true}) },
+	"lose-storage":            (*run).loseStorageNode,
+	"add-storage":             func(r *run) error { _, err := r.growCluster(); return err },
 }
 
 func getOtherSite(site string) string { return dataSites[1-slices.Index(dataSites, site)] }

@@ -17,8 +17,13 @@ type changeFunction func(*client.Client, context.Context, string, api.ChangeRequ
 
 // applyChange repeats a command through a gateway of site until it has been carried out.
 func (r *run) applyChange(site string, change changeFunction, name string, force bool) error {
+	return r.applyRequest(site, change, name, api.ChangeRequest{Force: force})
+}
+
+func (r *run) applyRequest(site string, change changeFunction, name string, request api.ChangeRequest) error {
+	request.Apply = true
 	return r.waitUntil(func(ctx context.Context) error {
-		plan, err := change(r.recorder.GetClient(r.recorder.ListGateways(site)[0]), ctx, name, api.ChangeRequest{Apply: true, Force: force})
+		plan, err := change(r.recorder.GetClient(r.recorder.ListGateways(site)[0]), ctx, name, request)
 		if err == nil && len(plan.Problems) > 0 {
 			err = fmt.Errorf("the change of %s is refused: %q", name, plan.Problems)
 		}
@@ -90,14 +95,14 @@ func (r *run) drainNode(role string) error {
 }
 
 // removeSite removes a site that is down or cut off, lets it return while it is removed, and restores it.
-// With force the witness is down as well, so the survivor has no quorum.
-func (r *run) removeSite(force bool) error {
+// With Force the witness is down as well, so the survivor has no quorum. After a temporary removal, one storage node returns with an empty disk.
+func (r *run) removeSite(request api.ChangeRequest) error {
 	site := chooseItem(r, dataSites)
 	survivor, targets := getOtherSite(site), []string{site}
 	r.noteTargets(site)
 	var err error
 	switch choice := r.random.IntN(3); {
-	case force:
+	case request.Force:
 		// A forced removal keeps confirmed writes only. Once the witness is gone, the survivor has every write that was read.
 		targets, err = append(targets, devcluster.Witness), r.killNodes(devcluster.Witness)
 		err = errors.Join(err, r.waitForService(nil, r.recorder.ListGateways(dataSites...)), r.killNodes(site))
@@ -109,12 +114,19 @@ func (r *run) removeSite(force bool) error {
 		err = r.cluster.Partition(r.ctx, listLinks(site)...)
 	}
 	r.sleepBetween(0, 3*time.Second)
-	if err = errors.Join(err, r.applyChange(survivor, (*client.Client).RemoveSite, site, force)); err != nil {
+	if err = errors.Join(err, r.applyRequest(survivor, (*client.Client).RemoveSite, site, request)); err != nil {
 		return err
 	}
 	// The survivor may refuse requests until it has learned of the removal.
 	err = r.holdFault(2*time.Second, []string{survivor}, []string{survivor})
 	r.fault.ReadSites, r.fault.WriteSites = nil, nil
+	if request.Temporary {
+		emptied := r.chooseNode("storage")
+		for emptied.Site != site {
+			emptied = r.chooseNode("storage")
+		}
+		err = errors.Join(err, r.killNodes(emptied.Name), r.emptyDisk(emptied.DataDirectory))
+	}
 	if err = errors.Join(err, r.cluster.Heal(r.ctx), r.restoreNodes(targets...)); err != nil {
 		return err
 	}

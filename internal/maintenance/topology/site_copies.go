@@ -1,0 +1,122 @@
+package topology
+
+// What the plans and the status say about the copies while one data site is removed.
+
+import (
+	"fmt"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// copyTotals is a number of copies and their size.
+type copyTotals struct{ copyCount, byteCount int64 }
+
+func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
+
+// sumStoredCopies adds up the last heartbeats of a site's storage nodes.
+func (a *Administrator) sumStoredCopies(v view, site string, includesDownNodes bool) (totals copyTotals) {
+	for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
+		if id := rpc.NodeID(node.Id); node.Site == site && (includesDownNodes || a.member.IsStoreLive(id)) {
+			status := a.member.GetNodeStatus(id)
+			totals.copyCount += int64(status.GetCopyCount())
+			totals.byteCount += int64(status.GetStoredBytes())
+		}
+	}
+	return totals
+}
+
+// sumSingleCopies counts the blobs with one copy in the lone site. isComplete is false until the leader of each shard has scanned it.
+func (a *Administrator) sumSingleCopies(v view) (totals copyTotals, isComplete bool) {
+	var shardCount uint32
+	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
+		if id := rpc.NodeID(node.Id); a.member.IsLive(id) {
+			counts := a.member.GetNodeStatus(id).GetSingleCopies()
+			shardCount += counts.GetScannedShardCount()
+			totals.copyCount += counts.GetBlobCount()
+			totals.byteCount += counts.GetByteCount()
+		}
+	}
+	return totals, v.HasLoneSite() && shardCount >= v.GetShardCount()
+}
+
+// estimateSingleCopies returns an upper bound while the shards have not been counted.
+func (a *Administrator) estimateSingleCopies(v view, site string) copyTotals {
+	if totals, isComplete := a.sumSingleCopies(v); isComplete {
+		return totals
+	}
+	return a.sumStoredCopies(v, site, true)
+}
+
+func (a *Administrator) annotateSingleCopies(v view, status *api.ClusterStatus) {
+	if v.HasLoneSite() {
+		totals, isComplete := a.sumSingleCopies(v)
+		status.SingleCopyCount, status.SingleCopyBytes, status.MoreMayHaveSingleCopy = totals.copyCount, totals.byteCount, !isComplete
+		status.RemovalIsTemporary = v.IsRemovalTemporary()
+	}
+}
+
+func findSingleCopyProblems(status *api.ClusterStatus, degraded *findings) {
+	description := fmt.Sprintf("objects with one copy outside the removed site, as second copies stop at %d%% full", cluster.ExtraCopyFillPercent)
+	if status.RemovalIsTemporary {
+		description = "objects with one copy outside the removed site, as the removal is temporary"
+	}
+	if status.MoreMayHaveSingleCopy {
+		degraded.add("objects may have one copy outside the removed site", "those from before the removal, whose scan has not ended")
+	} else if status.SingleCopyCount > 0 {
+		degraded.add(description, fmt.Sprintf("%d (%s)", status.SingleCopyCount, formatBytes(status.SingleCopyBytes)))
+	}
+}
+
+// describeSecondCopies adds what the removal of removedSite does to the existing objects.
+func (a *Administrator) describeSecondCopies(plan *api.ChangePlan, v view, removedSite, site string, isTemporary bool) {
+	appendFormatted(&plan.Actions, "keep the copies in site %q, for 'mobula admin site add'", removedSite)
+	appendFormatted(&plan.Warnings, "until site %q is added again, the loss of site %q loses data", removedSite, site)
+	var spaceBytes int64
+	for _, id := range listStorageTargets(a.member, v.Map, site) {
+		plan.FreeBytes += a.member.GetNodeStatus(id).GetFreeBytes()
+		spaceBytes += cluster.ComputeExtraCopySpace(a.member.GetNodeStatus(id))
+	}
+	single := a.estimateSingleCopies(v, site)
+	if isTemporary {
+		appendFormatted(&plan.Warnings, "about %d objects (%s) keep one copy in site %q, and are unreadable while its node is down",
+			single.copyCount, formatBytes(single.byteCount), site)
+		return
+	}
+	plan.CopyCount, plan.ByteCount = single.copyCount, single.byteCount
+	if single.byteCount > spaceBytes {
+		plan.CopyCount, plan.ByteCount = int64(float64(single.copyCount)*float64(spaceBytes)/float64(single.byteCount)), spaceBytes
+		appendFormatted(&plan.Warnings, "second copies stop at %d%% full, so about %s of %s keep one copy in site %q; add storage nodes",
+			cluster.ExtraCopyFillPercent, formatBytes(single.byteCount-spaceBytes), formatBytes(single.byteCount), site)
+	}
+	appendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free",
+		plan.CopyCount, formatBytes(plan.ByteCount), site, formatBytes(int64(plan.FreeBytes)))
+}
+
+// describeSiteReturn adds what site has to receive from loneSite. Its nodes may still hold copies of deleted objects.
+func (a *Administrator) describeSiteReturn(plan *api.ChangePlan, v view, site, loneSite string) {
+	stored, single, retained := a.sumStoredCopies(v, loneSite, true), a.estimateSingleCopies(v, loneSite), a.sumStoredCopies(v, site, false)
+	// All blobs but the single ones are stored twice.
+	plan.CopyCount = max((stored.copyCount+single.copyCount)/loneSiteCopyCount-retained.copyCount, 0)
+	plan.ByteCount = max((stored.byteCount+single.byteCount)/loneSiteCopyCount-retained.byteCount, 0)
+	for _, id := range listStorageTargets(a.member, v.Map, site) {
+		plan.FreeBytes += a.member.GetNodeStatus(id).GetFreeBytes()
+	}
+	size, free := formatBytes(plan.ByteCount), formatBytes(int64(plan.FreeBytes))
+	appendFormatted(&plan.Actions, "verify and keep the %d copies (%s) that site %q holds", retained.copyCount, formatBytes(retained.byteCount), site)
+	appendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free", plan.CopyCount, size, site, free)
+	if uint64(plan.ByteCount) > plan.FreeBytes {
+		appendFormatted(&plan.Warnings, "%s do not fit into the %s that are free in site %q; add storage nodes", size, free, site)
+	}
+	downNodes := listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
+		return node.Site == site && isActive(node) && !a.member.IsStoreLive(rpc.NodeID(node.Id))
+	})
+	if len(downNodes) > 0 {
+		appendFormatted(&plan.Warnings, "%d storage nodes of site %q are down, and their copies are made again after the repair delay; "+
+			"start them first, or drain them if they are lost", len(downNodes), site)
+	}
+}
