@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"regexp"
@@ -14,7 +13,6 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/minio/crc64nvme"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/semaphore"
 
@@ -47,12 +45,16 @@ func getDefaultParallelism() int64 {
 // schemePattern matches a mistyped or foreign URL, which would otherwise become a local directory.
 var schemePattern = regexp.MustCompile(`^(?i:s3:/|[a-z][a-z0-9+]*://)`)
 
+// copyOptions describe a cp, mv or sync command.
 type copyOptions struct {
 	recursive, skipIdentical, overwrite bool
 	parallelism                         int64
+	exclusions                          []string
+	// deletesSources is set for mv, and deletesExtras for sync --delete.
+	deletesSources, isSync, deletesExtras bool
 }
 
-// copier runs one cp command.
+// copier runs one cp, mv or sync command.
 type copier struct {
 	*invocation
 	copyOptions
@@ -62,6 +64,10 @@ type copier struct {
 	directoryMutex sync.Mutex
 	// keyByFile holds the files that this command has downloaded or kept. directoryMutex guards it.
 	keyByFile map[fileID]string
+	plan      *changePlan
+	// destinationObjects, by key, is the listing with which a sync has started. sourcePaths is set for deletesExtras.
+	destinationObjects map[string]client.ObjectInfo
+	sourcePaths        map[string]bool
 }
 
 // transfer is the copy of one file or object of a recursive cp.
@@ -88,21 +94,39 @@ whether its producer has failed. "mobula put" can.`,
   mobula cp s3://runs/2027/a.fq.gz - | zcat | head`,
 		Args:              cobra.ExactArgs(2),
 		ValidArgsFunction: completeURL,
-		PreRunE:           func(_ *cobra.Command, arguments []string) error { return options.validate(arguments[0], arguments[1]) },
-		RunE: runWithClient(func(in *invocation) error {
-			return (&copier{invocation: in, copyOptions: options, keyByFile: map[fileID]string{}}).run(in.arguments[0], in.arguments[1])
-		}),
 	}
 	command.Flags().BoolVarP(&options.recursive, "recursive", "r", false, "copy everything under a directory or prefix")
 	command.Flags().BoolVar(&options.skipIdentical, "skip-identical", false, "skip files whose destination has the same size and checksum")
 	command.Flags().BoolVar(&options.overwrite, "overwrite", false, "let stdin or a pipe replace an object, as a file always does")
-	command.Flags().Int64Var(&options.parallelism, "parallel", getDefaultParallelism(), "number of small files in flight")
+	options.addExcludeFlag(command)
+	options.configureCommand(command)
 	return command
+}
+
+// configureCommand adds what cp, mv and sync have in common.
+func (o *copyOptions) configureCommand(command *cobra.Command) {
+	command.Flags().Int64Var(&o.parallelism, "parallel", getDefaultParallelism(), "number of small files in flight")
+	newPlan := func() *changePlan { return nil }
+	if o.deletesSources || o.isSync {
+		newPlan = addDryRunFlag(command)
+	}
+	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
+		return cmp.Or(o.validateExclusions(), o.validate(arguments[0], arguments[1]))
+	}
+	command.RunE = runWithClient(func(in *invocation) error {
+		c := &copier{invocation: in, copyOptions: *o, keyByFile: map[fileID]string{}, plan: newPlan()}
+		run := c.copyPaths
+		if o.isSync {
+			run = c.synchronize
+		}
+		err := run(in.arguments[0], in.arguments[1])
+		return cmp.Or(err, c.plan.print(in.stdout))
+	})
 }
 
 func isURL(argument string) bool { return strings.HasPrefix(argument, "s3://") }
 
-func (o copyOptions) validate(source, destination string) error {
+func (o *copyOptions) validate(source, destination string) error {
 	for _, argument := range []string{source, destination} {
 		if _, err := parseURL(argument); err != nil && (isURL(argument) || argument == "") {
 			return err
@@ -122,16 +146,18 @@ func (o copyOptions) validate(source, destination string) error {
 	case source == "-" && to.isPrefix():
 		return usageErrorf("%s is a prefix; a copy from stdin needs a whole key", to)
 	case isURL(source) && from.isPrefix() && !o.recursive:
-		return usageErrorf("%s is a prefix; use -r to copy everything under it", from)
+		return usageErrorf("%s is a prefix; use -r for everything under it", from)
 	case o.recursive && from.bucket == to.bucket && strings.HasPrefix(to.asPrefix().key, from.asPrefix().key):
 		return usageErrorf("destination %s is inside source %s", to, from)
 	case !o.recursive && (to == from || to.isPrefix() && to.join(from.getBaseName()) == from):
 		return usageErrorf("source and destination are both %s", from)
+	case o.recursive && (o.deletesSources || o.isSync):
+		return checkOverlap(from, to)
 	}
 	return nil
 }
 
-func (c *copier) run(source, destination string) error {
+func (c *copier) copyPaths(source, destination string) error {
 	from, _ := parseURL(source)
 	to, _ := parseURL(destination)
 	if destination == "-" {
@@ -153,7 +179,14 @@ func (c *copier) run(source, destination string) error {
 	case to.isPrefix():
 		to = to.join(from.getBaseName())
 	}
-	return prefixError(source, c.copyObject(from, to))
+	object := client.ObjectInfo{Key: from.key}
+	if c.skipIdentical || c.plan != nil {
+		var err error
+		if object, err = c.statObject(from); err != nil {
+			return prefixError(source, err)
+		}
+	}
+	return prefixError(source, c.copyObject(from.bucket, object, to))
 }
 
 // prefixError names the subject of err, which may be nil.
@@ -164,17 +197,16 @@ func prefixError(subject string, err error) error {
 	return fmt.Errorf("%s: %w", escapeText(subject), err)
 }
 
-func (c *copier) copyObject(from, to objectName) error {
-	if c.skipIdentical {
-		source, err := c.client.StatRecord(c.ctx, from.bucket, from.key)
-		if err != nil {
-			return err
-		}
-		if existing, err := c.client.StatRecord(c.ctx, to.bucket, to.key); err == nil && existing.Size == source.Size && existing.Checksum == source.Checksum {
-			return nil
-		}
+// copyObject copies or moves source inside the cluster.
+func (c *copier) copyObject(bucket string, source client.ObjectInfo, to objectName) error {
+	action, perform := "copy", c.client.CopyObject
+	if c.deletesSources {
+		action, perform = "move", c.client.MoveObject
 	}
-	return c.client.CopyObject(c.ctx, from.bucket, from.key, to.bucket, to.key)
+	if c.isCopyOf(to, bucket, source) || c.plan.record(action, client.FormatURL(bucket, source.Key), to.String()) {
+		return nil
+	}
+	return perform(c.ctx, bucket, source.Key, to.bucket, to.key)
 }
 
 // transferPrefix calls copyOne for each object under prefix, with the rest of its key.
@@ -186,15 +218,33 @@ func (c *copier) transferPrefix(prefix objectName, copyOne func(object client.Ob
 				return prefixError(prefix.String(), err)
 			}
 			objectCount++
+			if c.recordSourcePath(object.Key[len(prefix.key):]); c.isExcluded(object.Key[len(prefix.key):]) {
+				continue
+			}
 			enqueue(&transfer{source: client.FormatURL(prefix.bucket, object.Key), size: object.Size, run: func() error {
 				return copyOne(object, object.Key[len(prefix.key):])
 			}})
 		}
 		if objectCount == 0 {
-			return fmt.Errorf("no key starts with %s; to copy one object, omit -r", prefix)
+			return c.newEmptySourceError(prefix)
 		}
 		return nil
 	})
+}
+
+func (c *copier) newEmptySourceError(prefix objectName) error {
+	if c.isSync {
+		return fmt.Errorf("no key starts with %s", prefix)
+	}
+	return fmt.Errorf("no key starts with %s; for one object, omit -r", prefix)
+}
+
+// getResumeAdvice says how to continue after a failure.
+func (o *copyOptions) getResumeAdvice() string {
+	if o.skipIdentical || o.deletesSources {
+		return "repeat the command"
+	}
+	return "repeat with --skip-identical"
 }
 
 // affectsAllTransfers reports whether the remaining transfers would fail with err too.
@@ -209,8 +259,12 @@ func affectsAllTransfers(err error) bool {
 // runTransfers runs the transfers that enumerate enqueues. A failed one is reported and does not stop the others.
 func (c *copier) runTransfers(enumerate func(enqueue func(*transfer)) error) error {
 	var cancel context.CancelCauseFunc
-	c.ctx, cancel = context.WithCancelCause(c.ctx)
-	defer cancel(nil)
+	parent := c.ctx
+	c.ctx, cancel = context.WithCancelCause(parent)
+	defer func() {
+		cancel(nil)
+		c.ctx = parent
+	}()
 
 	queue := make(chan *transfer, maxQueuedTransfers)
 	var enumerationError error
@@ -236,7 +290,7 @@ func (c *copier) runTransfers(enumerate func(enqueue func(*transfer)) error) err
 			switch err := next.run(); {
 			case err == nil || c.ctx.Err() != nil:
 			case affectsAllTransfers(err):
-				cancel(fmt.Errorf("%w; the remaining files were not copied, so repeat with --skip-identical", prefixError(next.source, err)))
+				cancel(fmt.Errorf("%w; the remaining files were not copied, so %s", prefixError(next.source, err), c.getResumeAdvice()))
 			default:
 				failureCount.Add(1)
 				c.progress.printMessage("mobula: %s: %v", next.source, err)
@@ -248,19 +302,9 @@ func (c *copier) runTransfers(enumerate func(enqueue func(*transfer)) error) err
 		return err
 	}
 	if failureCount.Load() > 0 {
-		return fmt.Errorf("%d of %d files were not copied; correct the causes and repeat with --skip-identical", failureCount.Load(), transferCount.Load())
+		return fmt.Errorf("%d of %d files were not copied; correct the causes and %s", failureCount.Load(), transferCount.Load(), c.getResumeAdvice())
 	}
 	return nil
-}
-
-// hasContent reports whether file has the size and the checksum of status.
-func hasContent(file *os.File, status *api.ObjectStatus) bool {
-	if info, err := file.Stat(); err != nil || info.Size() != status.Size {
-		return false
-	}
-	digest := crc64nvme.New()
-	_, err := io.Copy(digest, io.NewSectionReader(file, 0, status.Size))
-	return err == nil && api.FormatChecksum(digest.Sum64()) == status.Checksum
 }
 
 // lockFile takes an exclusive lock that ends with the process. It fails if another process holds the

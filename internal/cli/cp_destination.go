@@ -155,6 +155,6 @@ func (c *copier) copyPrefix(source, destination objectName) error {
 		case destination.key+suffix == "" && object.Size == 0:
 			return nil // A bucket needs no directory marker.
 		}
-		return c.copyObject(objectName{source.bucket, object.Key}, destination.join(suffix))
+		return c.copyObject(source.bucket, object, destination.join(suffix))
 	})
 }

@@ -21,6 +21,9 @@ import (
 func isRelativePath(suffix string) bool { return fs.ValidPath(suffix) && suffix != "." }
 
 func (c *copier) downloadPrefix(prefix objectName, directory string) error {
+	if c.plan != nil {
+		return c.planDownloads(prefix, directory)
+	}
 	if err := os.MkdirAll(directory, 0o777); err != nil {
 		return err
 	}
@@ -56,14 +59,55 @@ func (c *copier) downloadPrefix(prefix objectName, directory string) error {
 		}
 		defer parent.Close()
 		from := objectName{prefix.bucket, object.Key}
+		if isKept, err := c.keepIdenticalFile(prefix.bucket, object, parent, path.Base(relativePath)); isKept {
+			return err
+		}
 		var status *api.ObjectStatus
-		if object.Size > client.PartSize || c.skipIdentical {
+		if object.Size > client.PartSize {
 			if status, err = c.client.StatRecord(c.ctx, from.bucket, from.key); err != nil {
 				return err
 			}
 		}
 		return c.downloadFile(from, status, parent, path.Base(relativePath))
 	})
+}
+
+// planDownloads is downloadPrefix for a dry run, which creates no directory.
+func (c *copier) planDownloads(prefix objectName, directory string) error {
+	return c.transferPrefix(prefix, func(object client.ObjectInfo, suffix string) error {
+		if object.Size == 0 && strings.HasSuffix(object.Key, "/") {
+			return nil
+		}
+		name, isKept := joinLocalPath(directory, suffix), false
+		if parent, err := os.OpenRoot(filepath.Dir(name)); err == nil {
+			defer parent.Close()
+			isKept, _ = c.keepIdenticalFile(prefix.bucket, object, parent, filepath.Base(name))
+		}
+		if !isKept {
+			c.plan.record("copy", client.FormatURL(prefix.bucket, object.Key), name)
+		}
+		return nil
+	})
+}
+
+// keepIdenticalFile reports whether --skip-identical applies to name in parent, and then claims that file for the object.
+func (c *copier) keepIdenticalFile(bucket string, object client.ObjectInfo, parent *os.Root, name string) (isKept bool, err error) {
+	if !c.skipIdentical {
+		return false, nil
+	}
+	if existing, err := parent.Lstat(name); err != nil || !existing.Mode().IsRegular() {
+		return false, nil //nolint:nilerr // The download creates the file, or reports why it cannot.
+	}
+	file, err := parent.Open(name)
+	if err != nil {
+		return false, nil //nolint:nilerr // The download replaces the file.
+	}
+	defer file.Close()
+	if !c.hasContent(file, bucket, object) {
+		return false, nil
+	}
+	c.progress.addProgress(object.Size)
+	return true, c.claimFile(object.Key, file, parent, name, name)
 }
 
 // downloadToPath copies one object to a file, into a directory, or to a device or pipe.
@@ -99,6 +143,9 @@ func (c *copier) downloadToPath(from objectName, destination string) error {
 		return err
 	}
 	defer parent.Close()
+	if isKept, err := c.keepIdenticalFile(from.bucket, client.ObjectInfo{Key: from.key, Size: status.Size, ETag: status.ETag}, parent, name); isKept {
+		return err
+	}
 	return c.downloadFile(from, status, parent, name)
 }
 
@@ -107,15 +154,6 @@ func (c *copier) downloadToPath(from objectName, destination string) error {
 func (c *copier) downloadFile(from objectName, status *api.ObjectStatus, parent *os.Root, name string) (err error) {
 	existing, statErr := parent.Lstat(name)
 	isReplacement := statErr == nil && existing.Mode().IsRegular()
-	if isReplacement && c.skipIdentical {
-		if file, err := parent.Open(name); err == nil {
-			defer file.Close()
-			if hasContent(file, status) {
-				c.progress.addProgress(status.Size)
-				return c.claimFile(from.key, file, parent, name, name)
-			}
-		}
-	}
 	isResumable := status != nil && status.Size > client.PartSize
 	c.directoryMutex.Lock()
 	file, partialName, err := openPartialFile(parent, name, isResumable)

@@ -24,7 +24,7 @@ func (c *copier) uploadPath(path string, to objectName) error {
 		return usageErrorf("%s is a directory; use -r to copy everything under it", path)
 	case info.IsDir():
 		return c.runTransfers(func(enqueue func(*transfer)) error {
-			c.walkDirectory(path, to.asPrefix(), []fs.FileInfo{info}, enqueue)
+			c.walkDirectory(path, "", to.asPrefix(), []fs.FileInfo{info}, enqueue)
 			return nil
 		})
 	case to.isPrefix():
@@ -35,16 +35,22 @@ func (c *copier) uploadPath(path string, to objectName) error {
 }
 
 // walkDirectory follows symbolic links. Whatever it cannot upload becomes a failed transfer, so nothing is skipped silently.
-func (c *copier) walkDirectory(directory string, prefix objectName, ancestors []fs.FileInfo, enqueue func(*transfer)) {
+func (c *copier) walkDirectory(directory, relativeDirectory string, prefix objectName, ancestors []fs.FileInfo, enqueue func(*transfer)) {
 	fail := func(path string, err error) { enqueue(&transfer{source: path, run: func() error { return err }}) }
 	entries, err := os.ReadDir(directory)
 	if err != nil {
 		fail(directory, err)
 	}
 	for _, entry := range entries {
-		// filepath.Join would resolve ".." lexically, which is wrong after a symbolic link.
-		path, to := strings.TrimSuffix(directory, "/")+"/"+entry.Name(), prefix.join(entry.Name())
-		switch info, err := os.Stat(path); {
+		path, relativePath, to := joinLocalPath(directory, entry.Name()), relativeDirectory+entry.Name(), prefix.join(entry.Name())
+		info, err := os.Stat(path)
+		if err == nil && info.IsDir() {
+			relativePath += "/"
+		}
+		if c.recordSourcePath(relativePath); c.isExcluded(relativePath) {
+			continue
+		}
+		switch {
 		case c.ctx.Err() != nil:
 			return
 		case err != nil:
@@ -56,9 +62,14 @@ func (c *copier) walkDirectory(directory string, prefix objectName, ancestors []
 		case slices.ContainsFunc(ancestors, func(ancestor fs.FileInfo) bool { return os.SameFile(ancestor, info) }):
 			fail(path, errors.New("symbolic link to a directory that contains it"))
 		default:
-			c.walkDirectory(path, to.asPrefix(), append(ancestors, info), enqueue)
+			c.walkDirectory(path, relativePath, to.asPrefix(), append(ancestors, info), enqueue)
 		}
 	}
+}
+
+// joinLocalPath is not filepath.Join, which resolves ".." lexically. That is wrong after a symbolic link.
+func joinLocalPath(directory, name string) string {
+	return strings.TrimSuffix(directory, "/") + "/" + name
 }
 
 func (c *copier) uploadFile(path string, to objectName) error {
@@ -71,11 +82,12 @@ func (c *copier) uploadFile(path string, to objectName) error {
 	if err != nil {
 		return err
 	}
-	if c.skipIdentical && before.Mode().IsRegular() {
-		if existing, err := c.client.StatRecord(c.ctx, to.bucket, to.key); err == nil && hasContent(file, existing) {
-			c.progress.addProgress(before.Size())
-			return nil
-		}
+	if existing, isFound := c.findDestination(to); isFound && before.Mode().IsRegular() && c.hasContent(file, to.bucket, existing) {
+		c.progress.addProgress(before.Size())
+		return nil
+	}
+	if c.plan.record("copy", path, to.String()) {
+		return nil
 	}
 	// Pipes, and files such as those in /proc, report no size.
 	if !before.Mode().IsRegular() || before.Size() == 0 {

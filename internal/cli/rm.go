@@ -23,6 +23,7 @@ type remover struct {
 	*invocation
 	recursive bool
 	progress  *progressBar
+	plan      *changePlan
 }
 
 func newRemoveCommand() *cobra.Command {
@@ -36,6 +37,7 @@ func newRemoveCommand() *cobra.Command {
 	}
 	recursive := command.Flags().BoolP("recursive", "r", false, "delete everything under each prefix")
 	expandsGlobs := command.Flags().Bool("glob", false, "delete the keys that each argument matches as a glob")
+	newPlan := addDryRunFlag(command)
 	command.Args = validateURLs(cobra.MinimumNArgs(1), func(text string) (objectName, error) {
 		name, err := parseURL(text)
 		if err == nil && name.isPrefix() && !*recursive {
@@ -44,12 +46,14 @@ func newRemoveCommand() *cobra.Command {
 		return name, err
 	})
 	command.RunE = runWithClient(func(in *invocation) error {
-		r := &remover{invocation: in, recursive: *recursive, progress: newProgressBar(in.stderr, humanize.Comma)}
-		defer r.progress.close()
+		r := &remover{invocation: in, recursive: *recursive, progress: newProgressBar(in.stderr, humanize.Comma), plan: newPlan()}
+		run := r.deleteNames
 		if *expandsGlobs {
-			return r.deleteMatches(in.getNames())
+			run = r.deleteMatches
 		}
-		return r.deleteNames(in.getNames())
+		err := run(in.getNames())
+		r.progress.close()
+		return cmp.Or(err, r.plan.print(in.stdout))
 	})
 	return command
 }
@@ -78,13 +82,16 @@ func (r *remover) deleteNames(names []objectName) error {
 
 // deleteKey deletes name. With -r, name is only a directory unless the user can read an object there: a grant on "d/" does not cover "d".
 func (r *remover) deleteKey(name objectName) error {
-	if r.recursive {
+	if r.recursive || r.plan != nil {
 		_, err := r.client.HeadObject(r.ctx, name.bucket, name.key)
 		if reply, isReply := errors.AsType[*client.Error](err); isReply && (reply.Status == http.StatusNotFound || reply.Status == http.StatusForbidden) {
 			return nil // The listing of the directory reports a missing bucket or a wrong access key.
 		} else if err != nil {
 			return err
 		}
+	}
+	if r.plan.record("delete", name.String()) {
+		return nil
 	}
 	return r.client.DeleteObject(r.ctx, name.bucket, name.key)
 }
@@ -176,7 +183,7 @@ func (r *remover) deletePrefix(prefix objectName, isSelected func(key string) bo
 		}
 		group.Go(func() error {
 			defer r.progress.addProgress(int64(len(keys)))
-			return r.client.DeleteObjects(ctx, prefix.bucket, keys)
+			return r.plan.deleteObjects(ctx, r.client, prefix.bucket, keys)
 		})
 		if token = nextToken; token == "" {
 			return cmp.Or(group.Wait(), err)

@@ -37,6 +37,8 @@ func newRootCommand() *cobra.Command {
 		newRemoveBucketCommand(),
 		newCopyCommand(),
 		newPutCommand(),
+		newMoveCommand(),
+		newSyncCommand(),
 		newListCommand(),
 		newCatCommand(),
 		newStatCommand(),

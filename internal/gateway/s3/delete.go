@@ -5,8 +5,10 @@ import (
 	"errors"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -24,8 +26,13 @@ func (e *exchange) deleteObject() error {
 		return err
 	}
 	request := &metadatapb.DeleteObject{Key: e.key, Condition: condition, VersionId: e.query.Get("versionId")}
+	if err := e.addVersionCondition(request); err != nil {
+		return err
+	}
 	version, err := e.deleteVersion(request)
-	if err != nil {
+	if errors.Is(err, metadata.ErrPartChanged) {
+		return errOtherVersion
+	} else if err != nil {
 		return err
 	}
 	if version.GetDeleteMarker() {
@@ -36,6 +43,27 @@ func (e *exchange) deleteObject() error {
 		e.setHeader(versionIDHeader, request.VersionId)
 	}
 	return e.answerNoContent(nil)
+}
+
+var errOtherVersion = conditionError{strings.ToLower(api.IfVersionHeader), metadata.ErrPreconditionFailed}
+
+// addVersionCondition makes request fail with ErrPartChanged unless the version that the header names is still current.
+func (e *exchange) addVersionCondition(request *metadatapb.DeleteObject) error {
+	if e.request.Header[api.IfVersionHeader] == nil {
+		return nil
+	}
+	if request.VersionId != "" || request.Condition != nil {
+		return newNotImplemented("%s with a version ID or another condition", errOtherVersion.header)
+	}
+	current, err := e.objects.GetObject(e.ctx, e.bucket, e.key)
+	if err != nil {
+		return err
+	}
+	if current.FormatVersion() != e.getHeader(api.IfVersionHeader) {
+		return errOtherVersion
+	}
+	request.Condition = &metadatapb.Condition{SourceBlobId: current.Blob.GetId()}
+	return nil
 }
 
 // answerNoContent answers 204 if err is nil.

@@ -62,7 +62,7 @@ func (o *operation) checkHeaders(header http.Header) error {
 	mutates := o.method != http.MethodGet && o.method != http.MethodHead
 	for name, values := range header {
 		switch {
-		case strings.HasPrefix(name, userMetadataPrefix):
+		case strings.HasPrefix(name, userMetadataPrefix), slices.Contains(o.conditions, name):
 		case strings.HasPrefix(name, "X-Amz-"):
 			supportedValues, supported := supportedHeaders[name]
 			if !supported && algorithmsByHeader[name] == nil {

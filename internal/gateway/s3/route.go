@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 )
 
@@ -75,7 +76,7 @@ var objectOperations = []operation{
 	{name: "CopyObject", method: http.MethodPut, copies: true, conditions: writeConditions, access: accessWrite, run: (*exchange).copyObject},
 	{name: "GetObject", method: http.MethodGet, parameters: readParameters, conditions: readConditions, access: accessRead, run: (*exchange).getObject},
 	{name: "HeadObject", method: http.MethodHead, parameters: readParameters, conditions: readConditions, access: accessRead, run: (*exchange).headObject},
-	{name: "DeleteObject", method: http.MethodDelete, parameters: versionParameters, conditions: []string{"If-Match"}, access: accessWrite, run: (*exchange).deleteObject},
+	{name: "DeleteObject", method: http.MethodDelete, parameters: versionParameters, conditions: []string{"If-Match", api.IfVersionHeader}, access: accessWrite, run: (*exchange).deleteObject},
 }
 
 // selectOperation returns the row that matches the request and understands all of its parameters and headers.

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+)
+
+func TestExclusionPatterns(t *testing.T) {
+	paths := []string{"a.tmp", "d/.b.tmp", "logs", "logs/x", "d/logs/x", "d/e"}
+	for pattern, expected := range map[string]string{
+		"*.tmp": "a.tmp d/.b.tmp", "/*.tmp": "a.tmp", "./d/*": "d/.b.tmp d/logs/x d/e", "logs": "logs logs/x d/logs/x",
+		"logs/": "logs/x d/logs/x", "**/logs/x": "logs/x d/logs/x", "e?": "",
+	} {
+		var excluded []string
+		for _, path := range paths {
+			if (&copyOptions{exclusions: []string{pattern}}).isExcluded(path) {
+				excluded = append(excluded, path)
+			}
+		}
+		assert.Equal(t, expected, strings.Join(excluded, " "), pattern)
+	}
+}
+
+func TestSyncCopiesDifferencesAndDeletesExtras(t *testing.T) {
+	cluster := startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "in/extra", "in/kept.tmp", "in/same", "in/d/changed", "inside")
+	files := map[string]string{"same": "in/same\n", "d/changed": "IN/d/changed\n", "large": generateText(client.PartSize + 1), "skipped.tmp": ""}
+	source := writeTree(t, files)
+	const flags = "sync --delete --exclude *.tmp "
+	require.Equal(t, "copy "+source+"/d/changed -> s3://runs/in/d/changed\ncopy "+source+"/large -> s3://runs/in/large\ndelete s3://runs/in/extra\n",
+		runLine(t, flags+"--dry-run "+source+" s3://runs/in"))
+	require.Len(t, listURLs(t, "-r", "s3://runs/"), 5)
+	runLine(t, flags+source+" s3://runs/in")
+	require.Equal(t, []string{"s3://runs/in/d/changed", "s3://runs/in/kept.tmp", "s3://runs/in/large", "s3://runs/in/same", "s3://runs/inside"},
+		listURLs(t, "-r", "s3://runs/"))
+
+	putObject(t, "s3://runs/copy/extra", "")
+	runLine(t, flags+"s3://runs/in/ s3://runs/copy/")
+	destination := writeTree(t, map[string]string{"d/extra": "", "same": "IN/same\n", "skipped.tmp": ""})
+	require.Empty(t, runLine(t, "sync --dry-run --exclude * s3://runs/copy "+destination+"/absent"))
+	require.NoDirExists(t, destination+"/absent")
+	require.Equal(t, 4, strings.Count(runLine(t, flags+"--dry-run s3://runs/copy "+destination), "\n"))
+	runLine(t, flags+"s3://runs/copy "+destination)
+	require.True(t, assert.ObjectsAreEqual(files, readTree(t, destination)))
+
+	// Nothing differs now.
+	interceptRequests(t, cluster, func(request *http.Request) bool { return request.Method == http.MethodGet })
+	for _, pair := range []string{source + " s3://runs/in", "s3://runs/in s3://runs/copy", "s3://runs/copy " + destination} {
+		require.Empty(t, runLine(t, flags+"--dry-run "+pair))
+		runLine(t, flags+pair)
+	}
+}
+
+func TestSyncDeletesNothingInDoubt(t *testing.T) {
+	cluster := startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "in/a", "in/d/b", "other/c")
+	broken, local := writeTree(t, map[string]string{"a": ""}), writeTree(t, map[string]string{"precious": ""})
+	require.NoError(t, os.Symlink("unmounted", broken+"/d"))
+	for _, pair := range []string{
+		broken + " s3://runs/in", broken + "/absent s3://runs/in", t.TempDir() + " s3://runs/in", "s3://runs/absent s3://runs/in",
+		"s3://absent/in s3://runs/in", "s3://runs/absent " + local,
+	} {
+		requireFailure(t, exitFailure, strings.Fields("sync --delete "+pair)...)
+	}
+	requireFailure(t, exitUsage, "sync", "--delete", "s3://runs/in/d", "s3://runs/in")
+	require.Len(t, listURLs(t, "-r", "s3://runs/"), 3)
+
+	// The key's file lies behind a link.
+	linked := writeTree(t, map[string]string{"real/other": ""})
+	require.NoError(t, os.Symlink("real", linked+"/d"))
+	runLine(t, "sync --delete s3://runs/in "+linked)
+	require.FileExists(t, linked+"/d/b")
+
+	interceptRequests(t, cluster, func(request *http.Request) bool { return !request.URL.Query().Has("list-type") })
+	requireFailure(t, exitFailure, "sync", "--delete", "s3://runs/other", local)
+	require.FileExists(t, local+"/precious")
+}
+
+func TestMoveAndDryRuns(t *testing.T) {
+	startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "in/a", "in/d/b", "inside")
+	for _, pair := range []string{"-r s3://runs/in s3://runs/in/d", "-r s3://runs/in/d s3://runs/in", "s3://runs/in/a s3://runs/in/", "s3://runs/in/a ."} {
+		requireFailure(t, exitUsage, strings.Fields("mv "+pair)...)
+	}
+	require.Equal(t, "move s3://runs/in/a -> s3://runs/out/a\nmove s3://runs/in/d/b -> s3://runs/out/d/b\n", runLine(t, "mv -r --dry-run s3://runs/in s3://runs/out"))
+	require.Equal(t, "delete s3://runs/in/a\ndelete s3://runs/in/d/b\n", runLine(t, "rm -r --dry-run s3://runs/in"))
+	require.Equal(t, "delete s3://runs/inside\n", runLine(t, "rm --dry-run s3://runs/inside s3://runs/absent"))
+	require.Equal(t, "delete s3://runs/in/a\n", runLine(t, "rm --dry-run --glob s3://runs/*/a"))
+	requireFailure(t, exitFailure, "mv", "--dry-run", "s3://runs/absent", "s3://runs/b")
+	requireFailure(t, exitFailure, "mv", "s3://runs/inside", "s3://absent/")
+	require.Len(t, listURLs(t, "-r", "s3://runs/"), 3)
+	runLine(t, "mv -r s3://runs/in s3://runs/out")
+	runLine(t, "mv s3://runs/inside s3://runs/out/")
+	require.Equal(t, []string{"s3://runs/out/a", "s3://runs/out/d/b", "s3://runs/out/inside"}, listURLs(t, "-r", "s3://runs/"))
+	require.Equal(t, "in/d/b\n", runLine(t, "cat s3://runs/out/d/b"))
+}
+
+func TestOppositeMovesOfEqualObjectsLoseNothing(t *testing.T) {
+	cluster := startCluster(t, nodetest.Options{})
+	requireSuccess(t, "mb", "s3://runs")
+	putObject(t, "s3://runs/a", "equal")
+	putObject(t, "s3://runs/b", "equal")
+	// Both have read their source before either copies, and both copy before either deletes.
+	barriers := map[string]*sync.WaitGroup{http.MethodPut: {}, http.MethodDelete: {}}
+	barriers[http.MethodPut].Add(2)
+	barriers[http.MethodDelete].Add(2)
+	interceptRequests(t, cluster, func(request *http.Request) bool {
+		if barrier := barriers[request.Method]; barrier != nil {
+			barrier.Done()
+			barrier.Wait()
+		}
+		return true
+	})
+	var moves sync.WaitGroup
+	var failureCount atomic.Int32
+	for _, arguments := range [][]string{{"mv", "s3://runs/a", "s3://runs/b"}, {"mv", "s3://runs/b", "s3://runs/a"}} {
+		moves.Go(func() { failureCount.Add(int32(Execute(t.Context(), arguments, nil, io.Discard, io.Discard))) })
+	}
+	moves.Wait()
+	require.EqualValues(t, 2, failureCount.Load())
+	require.Len(t, listURLs(t, "-r", "s3://runs/"), 2)
+}
