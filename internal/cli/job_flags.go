@@ -43,10 +43,13 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.BoolVar(&f.spec.Overwrite, "overwrite", false, "let --publish replace objects that this job did not write")
 	flags.StringVar(&f.spec.Reuse, "reuse", "", "take the results of job `ID` for unchanged inputs, and run the rest")
 	flags.Func("split", "run the leading maps in parallel over pieces of about `SIZE` of each text, gzip or BGZF input", newSizeParser(&f.spec.SplitBytes))
-	flags.Func("record-lines", "cut pieces only between records of `N` lines (default: 8 for FASTQ, otherwise 1); required for an input with a header, which only the first piece gets", func(text string) (err error) {
+	flags.Func("record-lines", "with --split, cut only between records of `N` lines, and repeat no header", func(text string) (err error) {
 		f.spec.RecordLines, err = parseCount(text)
 		return err
 	})
+	flags.StringVar((*string)(&f.spec.SplitFormat), "split-format", "",
+		"with --split, keep the records of `FORMAT` whole and repeat its header in every piece: fastq, fasta, csv, tsv, vcf or sam")
+	flags.BoolVar(&f.spec.NoHeader, "no-header", false, "with --split-format csv or tsv, declare that the inputs have no header")
 	f.assets = addSandboxFlags(command, &f.spec.Image, &f.spec.Init, &f.spec.Sidecars, &f.spec.Environment, &f.spec.Limits)
 	flags.BoolVar(&f.spec.AllowPartial, "allow-partial", false, "run reduce phases even though some inputs failed")
 	flags.BoolVar(&f.spec.AllowDamagedInputs, "allow-damaged-inputs", false, allowDamagedInputsUsage)
@@ -139,10 +142,14 @@ func (f *jobFlags) validateCombination() error {
 		return usageErrorf("--overwrite requires --publish")
 	case spec.RecordLines > 0 && spec.SplitBytes == 0:
 		return usageErrorf("--record-lines requires --split")
+	case spec.SplitFormat != "" && spec.SplitBytes == 0:
+		return usageErrorf("--split-format requires --split")
 	case spec.SplitBytes > 0 && len(spec.Sidecars) > 0:
 		return usageErrorf("--split excludes --sidecar: an index or a mate file does not match a piece of its input")
 	case spec.SplitBytes > 0 && startsWithReduce:
 		return usageErrorf("--split requires a job whose first phase is a --map")
+	case spec.SplitBytes > 0 && (spec.RecordLines == 0) == (spec.SplitFormat == ""):
+		return usageErrorf("--split requires either --record-lines N, or --split-format with fastq, fasta, csv, tsv, vcf or sam")
 	case spec.Reuse != "" && startsWithReduce:
 		return usageErrorf("--reuse requires a job whose first phase is a --map, because reduce phases always run")
 	}

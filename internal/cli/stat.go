@@ -68,13 +68,24 @@ func printProvenance(table *tabwriter.Writer, origin *api.Provenance) {
 	for _, assignment := range origin.Environment {
 		printRow(table, "env", assignment)
 	}
-	if origin.SplitBytes > 0 && origin.RecordLines == 0 {
-		printRow(table, "split", formatBytes(origin.SplitBytes))
-	} else if origin.SplitBytes > 0 {
-		printRow(table, "split", fmt.Sprintf("%s, records of %d lines", formatBytes(origin.SplitBytes), origin.RecordLines))
+	if origin.SplitBytes > 0 {
+		printRow(table, "split", describeSplit(origin))
 	}
 	if limits := origin.Limits; limits != nil {
 		printRow(table, "limits", fmt.Sprintf("cpu %v, memory %s, disk %s, timeout %v",
 			limits.CPU, formatBytes(limits.MemoryBytes), formatBytes(limits.DiskBytes), time.Duration(limits.TimeoutSeconds*float64(time.Second))))
 	}
+}
+
+func describeSplit(origin *api.Provenance) string {
+	size := formatBytes(origin.SplitBytes)
+	switch {
+	case origin.NoHeader:
+		return fmt.Sprintf("%s, %s without a header", size, origin.SplitFormat)
+	case origin.SplitFormat != "":
+		return fmt.Sprintf("%s, %s", size, origin.SplitFormat)
+	case origin.RecordLines > 0:
+		return fmt.Sprintf("%s, records of %d lines", size, origin.RecordLines)
+	}
+	return size
 }

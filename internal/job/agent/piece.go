@@ -6,8 +6,8 @@ import (
 	"context"
 	"errors"
 	"io"
-	"math"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -25,7 +25,7 @@ import (
 // chunkLifetime bounds the wait of a decompressed chunk for its piece, which may never be requested.
 const chunkLifetime = time.Minute
 
-// chunkCache holds chunks between the count of their lines and their pieces' runs, so that each is decompressed once.
+// chunkCache holds chunks between their summaries and their pieces' runs, so that each is decompressed once.
 type chunkCache struct{ spools sync.Map }
 
 // take returns nil if the chunk is absent.
@@ -41,19 +41,21 @@ func (c *chunkCache) discard(id uint64) {
 	}
 }
 
-func (a *Agent) countLines(ctx context.Context, id uint64, file *io.SectionReader, chunk split.Chunk) (int64, error) {
+func (a *Agent) summarizeChunk(
+	ctx context.Context, id uint64, layout *split.Layout, file *io.SectionReader, chunk split.Chunk,
+) (split.Summary, error) {
 	if !chunk.IsCompressed {
-		return split.CopyChunk(contextWriter{ctx, io.Discard}, file, chunk)
+		return layout.SummarizeChunk(contextWriter{ctx, io.Discard}, file, chunk)
 	}
 	content := a.newSpool()
-	lineCount, err := split.CopyChunk(contextWriter{ctx, content}, file, chunk)
+	summary, err := layout.SummarizeChunk(contextWriter{ctx, content}, file, chunk)
 	if err := errors.Join(err, content.finish(0o444)); err != nil {
 		content.remove()
-		return 0, err
+		return nil, err
 	}
 	a.chunks.spools.Store(id, content)
 	time.AfterFunc(chunkLifetime, func() { a.chunks.discard(id) })
-	return lineCount, nil
+	return summary, nil
 }
 
 // acquireIdleSlot takes a slot for a piece if no task waits for it, and returns its release or nil.
@@ -91,17 +93,22 @@ func getPieceName(key string) string {
 // runPiece serves request from file, or from input if the piece has been cut already, and removes input. The caller holds a slot.
 func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceRequest, file *io.SectionReader, input *spool) (response *jobpb.PieceResponse, output *spool, err error) {
 	response = &jobpb.PieceResponse{}
+	layout := &split.Layout{Format: getSplitFormat(j.plan), HeaderSize: request.HeaderSize, Delimiters: request.Delimiters}
 	piece := split.Piece{
-		Chunk:         split.Chunk{Offset: request.Offset, End: request.End, Size: request.Size, IsCompressed: request.IsCompressed},
-		HeadLineCount: request.HeadLineCount, TailLineCount: request.TailLineCount,
+		Chunk: split.Chunk{
+			Offset: request.Offset, End: request.End, SkipSize: request.SkipSize, Size: request.Size, IsCompressed: request.IsCompressed,
+		},
+		StartState: request.StartState, EndState: request.EndState, IsFirst: request.IsFirst,
 	}
-	if request.CountsLines {
-		response.LineCount, err = a.countLines(ctx, request.Id, file, piece.Chunk)
+	if request.Summarizes {
+		response.Summary, err = a.summarizeChunk(ctx, request.Id, layout, file, piece.Chunk)
 		return response, nil, err
 	}
 	if input == nil {
 		input = a.newSpool()
-		copyPiece := func(content io.Reader) error { return split.CopyPiece(contextWriter{ctx, input}, file, piece, content) }
+		copyPiece := func(content io.Reader) error {
+			return layout.CopyPiece(contextWriter{ctx, input}, file, piece, content)
+		}
 		if chunk := a.chunks.take(request.Id); chunk != nil {
 			err = readFile(chunk.getFile(""), func(content *io.SectionReader) error { return copyPiece(content) })
 			err = cmp.Or(chunk.verifyContent(), err)
@@ -111,10 +118,7 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 		}
 	}
 	defer input.remove()
-	if err = errors.Join(err, input.finish(0o444)); err == nil && request.IsFastq {
-		err = readFile(input.getFile(""), split.CheckFASTQPiece)
-	}
-	if err != nil {
+	if err = errors.Join(err, input.finish(0o444)); err != nil {
 		return nil, nil, err
 	}
 	output = a.newSpool()
@@ -216,7 +220,7 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	return response, err
 }
 
-// readVerified calls read with a large copy, and then verifies the range that it has read.
+// readVerified calls read with a large copy, and then verifies the ranges that it has read.
 func (a *Agent) readVerified(ctx context.Context, id *blobpb.WriteID, read func(io.ReaderAt) error) error {
 	file, err := a.config.Store.OpenFile(ctx, id)
 	if err != nil {
@@ -228,21 +232,30 @@ func (a *Agent) readVerified(ctx context.Context, id *blobpb.WriteID, read func(
 		return err
 	}
 	defer handle.Close()
-	recorder := &rangeRecorder{file: handle, start: math.MaxInt64}
-	if err := read(recorder); err != nil || recorder.end == 0 {
-		return err
+	recorder := &rangeRecorder{file: handle}
+	err = read(recorder)
+	for _, current := range recorder.ranges {
+		if err == nil {
+			err = file.Verify(ctx, current.start, current.end-current.start)
+		}
 	}
-	return file.Verify(ctx, recorder.start, recorder.end-recorder.start)
+	return err
 }
 
-// rangeRecorder notes the range that covers all reads. A short read is a damaged copy, since the caller knows the size.
+// rangeRecorder notes ranges that cover all reads. A short read is a damaged copy, since the caller knows the size.
 type rangeRecorder struct {
-	file       *os.File
-	start, end int64
+	file   *os.File
+	ranges []readRange
 }
+
+type readRange struct{ start, end int64 }
 
 func (r *rangeRecorder) ReadAt(data []byte, offset int64) (int, error) {
-	r.start, r.end = min(r.start, offset), max(r.end, offset+int64(len(data)))
+	index := slices.IndexFunc(r.ranges, func(current readRange) bool { return current.start <= offset && offset <= current.end })
+	if index < 0 {
+		index, r.ranges = len(r.ranges), append(r.ranges, readRange{offset, offset})
+	}
+	r.ranges[index].end = max(r.ranges[index].end, offset+int64(len(data)))
 	return r.file.ReadAt(data, offset)
 }
 

@@ -8,13 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
-	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
@@ -23,7 +23,6 @@ import (
 	"github.com/mobula-store/mobula/internal/job/publish"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
-	"github.com/mobula-store/mobula/internal/job/shell"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -46,9 +45,9 @@ type pieceRun struct {
 	// input is set instead if the piece has been cut already.
 	input *spool
 
-	// counted is closed when endLineCount, the newlines up to the chunk's end, is valid.
-	counted      chan struct{}
-	endLineCount int64
+	// summarized is closed when endState, the state at the chunk's end, is valid.
+	summarized chan struct{}
+	endState   split.State
 	// done is closed when these are valid.
 	done   chan struct{}
 	result *jobpb.Result
@@ -65,9 +64,7 @@ type splitRun struct {
 	// slotCount is that of both holders. It bounds the pieces that have been started and are not done.
 	slotCount int
 
-	// recordLineCount is the plan's, or the one that suits the input. isFASTQ is set only in the second case.
-	recordLineCount int64
-	isFASTQ         bool
+	layout *split.Layout
 	// unterminated is set while the output ends in a piece without its last newline.
 	unterminated *shuffle.TextDetector
 	joiner       *shuffle.Joiner
@@ -140,17 +137,17 @@ func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
 	return s
 }
 
-// inspectInput sets the size of a record. It refuses a gzip file that was truncated to nothing, which only its name shows.
+// inspectInput sets the layout. It refuses a gzip file that was truncated to nothing, which only its name shows.
 func (s *splitRun) inspectInput() (err error) {
 	if key := s.attempt.task.Input.Key; s.file.Size() == 0 && getPieceName(key) != jobplan.GetFileName(key) {
 		return fmt.Errorf("%w: %s is empty, so it is truncated gzip", split.ErrMalformed, jobplan.GetFileName(key))
 	}
-	if s.recordLineCount = max(1, s.plan.RecordLineCount); s.plan.RecordLineCount == 0 {
-		if s.isFASTQ, err = split.IsFASTQ(s.file); s.isFASTQ {
-			s.recordLineCount = 2 * split.FASTQLineCount // Interleaved mates stay together.
-		}
-	}
+	s.layout, err = split.ReadLayout(s.file, getSplitFormat(s.plan))
 	return err
+}
+
+func getSplitFormat(plan *jobpb.Plan) split.Format {
+	return split.Format{Name: api.SplitFormat(plan.SplitFormat), RecordLineCount: plan.RecordLineCount, LacksHeader: plan.SplitLacksHeader}
 }
 
 // runPieces starts each piece as soon as there is a slot, and collects the finished ones in order.
@@ -163,7 +160,7 @@ func (s *splitRun) runPieces(output io.Writer) error {
 		if runs = append(runs, run); len(runs) > 1 {
 			previous = runs[len(runs)-2]
 		}
-		run.counted, run.done = make(chan struct{}), make(chan struct{})
+		run.summarized, run.done = make(chan struct{}), make(chan struct{})
 		select {
 		case started <- run:
 		case <-ctx.Done():
@@ -226,28 +223,17 @@ func (r *pieceRun) removeFiles() {
 
 // listPieces decompresses plain gzip on one core, at most one piece ahead of the slots. Other files it only divides.
 func (s *splitRun) listPieces(ctx context.Context, emit func(*pieceRun) error) error {
-	chunks, cutter, err := split.Divide(s.file, max(s.plan.PieceSize, s.file.Size()/maxPieceCount))
-	checkHeader := sync.OnceValue(func() error {
-		switch commands := s.plan.Stages[0].Commands; {
-		case s.plan.RecordLineCount > 0 || s.isFASTQ || !slices.ContainsFunc(commands, func(command string) bool { return !shell.IgnoresHeader(command) }):
-			return nil
-		case shell.SkipsFirstLine(commands[0]):
-			return split.ErrHeader
-		}
-		return split.CheckHeader(s.file, getPieceName(s.attempt.task.Input.Key))
-	})
-	if len(chunks) > 1 {
-		err = checkHeader()
+	pieceSize := max(s.plan.PieceSize, s.file.Size()/maxPieceCount)
+	if s.layout.Format == (split.Format{}) {
+		pieceSize = math.MaxInt64 // A plan of format 2 or 3 may declare no records, so no cut is known to be safe.
 	}
+	chunks, cutter, err := s.layout.Divide(s.file, pieceSize)
 	for index := 0; index < len(chunks) && err == nil; index++ {
 		err = emit(&pieceRun{chunk: chunks[index]})
 	}
 	for hasMore := cutter != nil; hasMore && err == nil; {
 		input := s.agent.newSpool()
-		if hasMore, err = cutter.CopyNext(contextWriter{ctx, input}, s.recordLineCount); hasMore {
-			err = checkHeader()
-		}
-		if err == nil {
+		if hasMore, err = cutter.CopyNext(contextWriter{ctx, input}); err == nil {
 			err = emit(&pieceRun{input: input})
 		} else {
 			input.remove()
@@ -279,39 +265,36 @@ func (s *splitRun) acquireSlot(ctx context.Context, mayLeaveNode bool) (pieceSlo
 	}
 }
 
-// completeRun counts the lines of run's chunk if its boundaries depend on that, and runs the piece.
+// completeRun summarizes run's chunk if its boundaries depend on that, and runs the piece.
 func (s *splitRun) completeRun(ctx context.Context, run, previous *pieceRun, slot pieceSlot) error {
 	defer slot.clear()
 	id := rand.Uint64()
 	defer s.agent.chunks.discard(id)
-	newRequest := func(piece split.Piece) *jobpb.PieceRequest {
-		return &jobpb.PieceRequest{
-			JobId: s.plan.Id, Input: s.attempt.task.Input, Id: id, IsFirst: previous == nil, Offset: piece.Offset, End: piece.End,
-			Size: piece.Size, IsCompressed: piece.IsCompressed, HeadLineCount: piece.HeadLineCount, TailLineCount: piece.TailLineCount, IsFastq: s.isFASTQ,
-		}
+	request := &jobpb.PieceRequest{
+		JobId: s.plan.Id, Input: s.attempt.task.Input, Id: id, IsFirst: previous == nil,
+		Offset: run.chunk.Offset, End: run.chunk.End, SkipSize: run.chunk.SkipSize, Size: run.chunk.Size, IsCompressed: run.chunk.IsCompressed,
+		HeaderSize: s.layout.HeaderSize, Delimiters: s.layout.Delimiters,
 	}
-	var startLineCount int64
-	if s.recordLineCount > 1 && run.input == nil {
-		request := newRequest(split.Piece{Chunk: run.chunk})
-		request.CountsLines = true
-		response, err := s.serveRequest(ctx, run, request, &slot)
+	if request.Summarizes = s.layout.NeedsSummaries() && run.input == nil; request.Summarizes {
+		response, err := s.serveRequest(ctx, run, proto.CloneOf(request), &slot)
 		if err != nil {
 			return err
 		}
 		if previous != nil {
-			// An earlier chunk may need this slot to be counted.
-			if !slot.isRemote && !wait.IsClosed(previous.counted) {
+			// An earlier chunk may need this slot to be summarized.
+			if !slot.isRemote && !wait.IsClosed(previous.summarized) {
 				slot.clear()
 			}
-			if err := waitForClose(ctx, previous.counted); err != nil {
+			if err := waitForClose(ctx, previous.summarized); err != nil {
 				return err
 			}
-			startLineCount = previous.endLineCount
+			request.StartState = previous.endState
 		}
-		run.endLineCount = startLineCount + response.LineCount
-		close(run.counted)
+		run.endState = s.layout.ApplySummary(request.StartState, response.Summary)
+		close(run.summarized)
+		request.Summarizes, request.EndState = false, run.endState
 	}
-	response, err := s.serveRequest(ctx, run, newRequest(split.Align(run.chunk, startLineCount, run.endLineCount, s.recordLineCount)), &slot)
+	response, err := s.serveRequest(ctx, run, request, &slot)
 	if err == nil {
 		run.result = response.Result
 		close(run.done)

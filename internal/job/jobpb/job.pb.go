@@ -3216,21 +3216,23 @@ func (x *TaskLog) GetData() []byte {
 
 // PieceRequest asks the second holder of a split input to run a piece. The numbers are those of split.Piece.
 type PieceRequest struct {
-	state         protoimpl.MessageState   `protogen:"open.v1"`
-	JobId         string                   `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Input         *metadatapb.PinnedObject `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
-	Offset        int64                    `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
-	Size          int64                    `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	IsCompressed  bool                     `protobuf:"varint,5,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
-	HeadLineCount int64                    `protobuf:"varint,6,opt,name=head_line_count,json=headLineCount,proto3" json:"head_line_count,omitempty"`
-	TailLineCount int64                    `protobuf:"varint,7,opt,name=tail_line_count,json=tailLineCount,proto3" json:"tail_line_count,omitempty"`
-	IsFirst       bool                     `protobuf:"varint,8,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
-	// Count the chunk's newlines, and run nothing. A compressed chunk is kept for the next request with this id.
-	CountsLines bool   `protobuf:"varint,9,opt,name=counts_lines,json=countsLines,proto3" json:"counts_lines,omitempty"`
-	Id          uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
-	End         int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
-	// The piece must start with a FASTQ record.
-	IsFastq bool `protobuf:"varint,12,opt,name=is_fastq,json=isFastq,proto3" json:"is_fastq,omitempty"`
+	state        protoimpl.MessageState   `protogen:"open.v1"`
+	JobId        string                   `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Input        *metadatapb.PinnedObject `protobuf:"bytes,2,opt,name=input,proto3" json:"input,omitempty"`
+	Offset       int64                    `protobuf:"varint,3,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size         int64                    `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	IsCompressed bool                     `protobuf:"varint,5,opt,name=is_compressed,json=isCompressed,proto3" json:"is_compressed,omitempty"`
+	SkipSize     int64                    `protobuf:"varint,250,opt,name=skip_size,json=skipSize,proto3" json:"skip_size,omitempty"`
+	StartState   []int64                  `protobuf:"varint,251,rep,packed,name=start_state,json=startState,proto3" json:"start_state,omitempty"`
+	EndState     []int64                  `protobuf:"varint,252,rep,packed,name=end_state,json=endState,proto3" json:"end_state,omitempty"`
+	// These two are those of split.Layout.
+	HeaderSize int64  `protobuf:"varint,253,opt,name=header_size,json=headerSize,proto3" json:"header_size,omitempty"`
+	Delimiters string `protobuf:"bytes,254,opt,name=delimiters,proto3" json:"delimiters,omitempty"`
+	IsFirst    bool   `protobuf:"varint,8,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
+	// Summarize the chunk, and run nothing. A compressed chunk is kept for the next request with this id.
+	Summarizes bool   `protobuf:"varint,9,opt,name=summarizes,proto3" json:"summarizes,omitempty"`
+	Id         uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
+	End        int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
 	// That of the task's node. A holder with another one declines.
 	ProgramChecksum uint64 `protobuf:"fixed64,13,opt,name=program_checksum,json=programChecksum,proto3" json:"program_checksum,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -3302,18 +3304,39 @@ func (x *PieceRequest) GetIsCompressed() bool {
 	return false
 }
 
-func (x *PieceRequest) GetHeadLineCount() int64 {
+func (x *PieceRequest) GetSkipSize() int64 {
 	if x != nil {
-		return x.HeadLineCount
+		return x.SkipSize
 	}
 	return 0
 }
 
-func (x *PieceRequest) GetTailLineCount() int64 {
+func (x *PieceRequest) GetStartState() []int64 {
 	if x != nil {
-		return x.TailLineCount
+		return x.StartState
+	}
+	return nil
+}
+
+func (x *PieceRequest) GetEndState() []int64 {
+	if x != nil {
+		return x.EndState
+	}
+	return nil
+}
+
+func (x *PieceRequest) GetHeaderSize() int64 {
+	if x != nil {
+		return x.HeaderSize
 	}
 	return 0
+}
+
+func (x *PieceRequest) GetDelimiters() string {
+	if x != nil {
+		return x.Delimiters
+	}
+	return ""
 }
 
 func (x *PieceRequest) GetIsFirst() bool {
@@ -3323,9 +3346,9 @@ func (x *PieceRequest) GetIsFirst() bool {
 	return false
 }
 
-func (x *PieceRequest) GetCountsLines() bool {
+func (x *PieceRequest) GetSummarizes() bool {
 	if x != nil {
-		return x.CountsLines
+		return x.Summarizes
 	}
 	return false
 }
@@ -3344,13 +3367,6 @@ func (x *PieceRequest) GetEnd() int64 {
 	return 0
 }
 
-func (x *PieceRequest) GetIsFastq() bool {
-	if x != nil {
-		return x.IsFastq
-	}
-	return false
-}
-
 func (x *PieceRequest) GetProgramChecksum() uint64 {
 	if x != nil {
 		return x.ProgramChecksum
@@ -3359,8 +3375,9 @@ func (x *PieceRequest) GetProgramChecksum() uint64 {
 }
 
 type PieceResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	LineCount int64                  `protobuf:"varint,1,opt,name=line_count,json=lineCount,proto3" json:"line_count,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A split.Summary.
+	Summary []int64 `protobuf:"varint,250,rep,packed,name=summary,proto3" json:"summary,omitempty"`
 	// Unset if the piece is empty.
 	Result *Result `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// The piece's stdout, unless it is so large that it has been staged.
@@ -3400,11 +3417,11 @@ func (*PieceResponse) Descriptor() ([]byte, []int) {
 	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
 }
 
-func (x *PieceResponse) GetLineCount() int64 {
+func (x *PieceResponse) GetSummary() []int64 {
 	if x != nil {
-		return x.LineCount
+		return x.Summary
 	}
-	return 0
+	return nil
 }
 
 func (x *PieceResponse) GetResult() *Result {
@@ -3735,28 +3752,35 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\aR\aattempt\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xa1\x03\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xe6\x03\n" +
 	"\fPieceRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x12\x16\n" +
 	"\x06offset\x18\x03 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12#\n" +
-	"\ris_compressed\x18\x05 \x01(\bR\fisCompressed\x12&\n" +
-	"\x0fhead_line_count\x18\x06 \x01(\x03R\rheadLineCount\x12&\n" +
-	"\x0ftail_line_count\x18\a \x01(\x03R\rtailLineCount\x12\x19\n" +
-	"\bis_first\x18\b \x01(\bR\aisFirst\x12!\n" +
-	"\fcounts_lines\x18\t \x01(\bR\vcountsLines\x12\x0e\n" +
+	"\ris_compressed\x18\x05 \x01(\bR\fisCompressed\x12\x1c\n" +
+	"\tskip_size\x18\xfa\x01 \x01(\x03R\bskipSize\x12 \n" +
+	"\vstart_state\x18\xfb\x01 \x03(\x03R\n" +
+	"startState\x12\x1c\n" +
+	"\tend_state\x18\xfc\x01 \x03(\x03R\bendState\x12 \n" +
+	"\vheader_size\x18\xfd\x01 \x01(\x03R\n" +
+	"headerSize\x12\x1f\n" +
+	"\n" +
+	"delimiters\x18\xfe\x01 \x01(\tR\n" +
+	"delimiters\x12\x19\n" +
+	"\bis_first\x18\b \x01(\bR\aisFirst\x12\x1e\n" +
+	"\n" +
+	"summarizes\x18\t \x01(\bR\n" +
+	"summarizes\x12\x0e\n" +
 	"\x02id\x18\n" +
 	" \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\v \x01(\x03R\x03end\x12\x19\n" +
-	"\bis_fastq\x18\f \x01(\bR\aisFastq\x12)\n" +
-	"\x10program_checksum\x18\r \x01(\x06R\x0fprogramChecksum\"\xaf\x01\n" +
-	"\rPieceResponse\x12\x1d\n" +
-	"\n" +
-	"line_count\x18\x01 \x01(\x03R\tlineCount\x12*\n" +
+	"\x03end\x18\v \x01(\x03R\x03end\x12)\n" +
+	"\x10program_checksum\x18\r \x01(\x06R\x0fprogramChecksumJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\f\x10\r\"\xb1\x01\n" +
+	"\rPieceResponse\x12\x19\n" +
+	"\asummary\x18\xfa\x01 \x03(\x03R\asummary\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x12\x16\n" +
 	"\x06output\x18\x03 \x01(\fR\x06output\x12;\n" +
-	"\rstaged_output\x18\x04 \x01(\v2\x16.mobula.job.OutputFileR\fstagedOutput*\x80\x01\n" +
+	"\rstaged_output\x18\x04 \x01(\v2\x16.mobula.job.OutputFileR\fstagedOutputJ\x04\b\x01\x10\x02*\x80\x01\n" +
 	"\x05State\x12\x14\n" +
 	"\x10STATE_SUBMITTING\x10\x00\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x01\x12\x11\n" +

@@ -118,7 +118,7 @@ func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32
 	record.Progress = &jobpb.Progress{
 		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
 		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage, Stderr: progress.Stderr,
-		ReusedCount: progress.ReusedCount, CpuUs: progress.CpuUs,
+		ReusedCount: progress.ReusedCount, HiddenCount: progress.HiddenCount, CpuUs: progress.CpuUs,
 	}
 	hasFailure := false
 	for stage := range uint32(len(record.Plan.Stages)) {

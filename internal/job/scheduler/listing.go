@@ -96,6 +96,7 @@ func (r *runner) listShard(ctx context.Context, shard int, addPage func([]*jobpb
 		})
 		r.post(func() { r.listing.scanCount-- })
 	}
+	r.post(func() { r.hiddenCount += scan.HiddenCount })
 	return err
 }
 

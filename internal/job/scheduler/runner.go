@@ -79,7 +79,9 @@ type runner struct {
 	inputCounts stageCounts
 	// inputCount counts the listed inputs. totalInputCount is set only if the listing has paused.
 	inputCount, totalInputCount int64
-	listing                     listingState
+	// hiddenCount is the sum over the shards whose listing has ended.
+	hiddenCount int64
+	listing     listingState
 	// waiters are closed when the count of unfinished tasks is at most their value.
 	waiters map[chan struct{}]int
 }
@@ -315,6 +317,7 @@ func (r *runner) getProgress() *jobpb.Progress {
 		EndedReducerCount: reducerCounts.succeeded + reducerCounts.failed, FailedReducerCount: reducerCounts.failed, CpuUs: r.machine.cpuMicroseconds,
 		InputCount: max(r.inputCount, r.totalInputCount), SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
 		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, ReusedCount: counts.reused,
-		Waiting: cmp.Or(r.listing.waiting, r.machine.describeWaiting(), r.describeQuotaWait(), r.describeInitWait()), Stderr: r.machine.stderr.Summarize(),
+		HiddenCount: r.hiddenCount,
+		Waiting:     cmp.Or(r.listing.waiting, r.machine.describeWaiting(), r.describeQuotaWait(), r.describeInitWait()), Stderr: r.machine.stderr.Summarize(),
 	}
 }

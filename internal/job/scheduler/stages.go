@@ -100,7 +100,10 @@ func (r *runner) writeCheckpoints() error {
 				if progress.CpuUs-cpuTime > max(cpuTime/cpuCheckpointDivisor, minCPUCheckpoint.Microseconds()) {
 					cpuTime = progress.CpuUs
 				}
-				record.Progress = &jobpb.Progress{InputCount: progress.InputCount, RetryCount: progress.RetryCount, Stage: progress.Stage, CpuUs: cpuTime}
+				record.Progress = &jobpb.Progress{
+					InputCount: progress.InputCount, HiddenCount: progress.HiddenCount, RetryCount: progress.RetryCount,
+					Stage: progress.Stage, CpuUs: cpuTime,
+				}
 			})
 		}
 		if err != nil {

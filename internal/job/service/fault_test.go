@@ -106,7 +106,7 @@ func TestDamagedTemporaryFileGivesNoWrongAnswer(t *testing.T) {
 			case "file reducer":
 				spec.Phases = []api.Phase{reduceFilesPhase(command + ` <"$MOBULA_INPUT_DIR/a"`)}
 			case "piece":
-				spec.Phases, spec.SplitBytes = spec.Phases[1:], 4<<20
+				spec.Phases, spec.SplitBytes, spec.RecordLines = spec.Phases[1:], 4<<20, 1
 			}
 			id := f.submitJob(spec)
 			f.waitForLog(id, "started")

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -73,11 +74,18 @@ func parsePrefix(role, url string) (jobplan.Location, error) {
 }
 
 func (p *parsedSpec) parseSplit(spec *api.JobSpec) error {
+	hasDeclaration := spec.RecordLines != 0 || spec.SplitFormat != ""
 	switch {
-	case spec.SplitBytes == 0 && spec.RecordLines == 0:
+	case spec.NoHeader && !split.IsTable(spec.SplitFormat):
+		return rpc.Errorf(rpc.Invalid, "no-header requires split-format csv or tsv")
+	case spec.SplitBytes == 0 && !hasDeclaration:
 		return nil
 	case spec.SplitBytes == 0:
-		return rpc.Errorf(rpc.Invalid, "record-lines requires split")
+		return rpc.Errorf(rpc.Invalid, "record-lines requires split, and so does split-format")
+	case spec.RecordLines != 0 && spec.SplitFormat != "":
+		return rpc.Errorf(rpc.Invalid, "split requires either record-lines N, or split-format fastq, fasta, csv, tsv, vcf or sam")
+	case spec.SplitFormat != "" && !split.IsFormat(spec.SplitFormat):
+		return rpc.Errorf(rpc.Invalid, "split-format %.200q is not fastq, fasta, csv, tsv, vcf or sam", spec.SplitFormat)
 	case spec.SplitBytes < minPieceSize:
 		return rpc.Errorf(rpc.Invalid, "split size of %d bytes is below the minimum of %d", spec.SplitBytes, minPieceSize)
 	case spec.RecordLines < 0 || spec.RecordLines > maxRecordLineCount:
@@ -88,6 +96,7 @@ func (p *parsedSpec) parseSplit(spec *api.JobSpec) error {
 		return rpc.Errorf(rpc.Invalid, "split excludes sidecars: an index or a mate file does not match a piece of its input")
 	}
 	p.plan.PieceSize, p.plan.RecordLineCount = spec.SplitBytes, int64(spec.RecordLines)
+	p.plan.SplitFormat, p.plan.SplitLacksHeader = string(spec.SplitFormat), spec.NoHeader
 	return nil
 }
 

@@ -296,7 +296,7 @@ func compressText(text string) string {
 func generateRecords(count int) string {
 	var records strings.Builder
 	for index := range count {
-		fmt.Fprintf(&records, "@%d\n%s\n+\n@@\n", index, strings.Repeat("A", index%90))
+		fmt.Fprintf(&records, "@%d\n%s\n+\n%s\n", index, strings.Repeat("A", index%47), strings.Repeat("@", index%47))
 	}
 	return records.String()
 }
@@ -325,7 +325,7 @@ func testSplitFailures(f *fixture) {
 	compressed := compressText(records)
 	f.putObjects(map[string]string{"in/a": records, "in/b.gz": compressed[:len(compressed)-5], "in/c": "BAM\x01\x00"})
 	spec := f.newSpec(mapPhase(`awk '/^@4000$/ && ENVIRON["MOBULA_INPUT"] ~ /a$/ { exit 7 }'`))
-	spec.SplitBytes = 32 << 10
+	spec.SplitBytes, spec.SplitFormat = 32<<10, api.SplitFASTQ
 	_, results := f.runToEnd(spec, api.JobFailed)
 	require.Equal(f, []api.TaskErrorCode{api.NonZeroExit, api.InputUnavailable, api.InputUnavailable}, listErrorCodes(results))
 	require.Regexp(f, "^piece 7: awk exited with status 7", results[0].Error.Message)
@@ -351,16 +351,21 @@ func testPipelineRefusals(f *fixture) {
 	for expected, change := range map[string]func(*api.JobSpec){
 		"overwrite requires publish":  func(spec *api.JobSpec) { spec.Overwrite = true },
 		"record-lines requires split": func(spec *api.JobSpec) { spec.RecordLines = 4 },
-		"split excludes sidecars":     func(spec *api.JobSpec) { spec.SplitBytes, spec.Sidecars = 1<<20, []string{".bai"} },
-		"below the minimum":           func(spec *api.JobSpec) { spec.SplitBytes = 1 },
-		"split requires":              func(spec *api.JobSpec) { spec.SplitBytes, spec.Phases = 1<<20, []api.Phase{reducePhase("cat", 1)} },
-		"reuse requires":              func(spec *api.JobSpec) { spec.Reuse, spec.Phases = "a", []api.Phase{reducePhase("cat", 1)} },
-		"does not exist":              func(spec *api.JobSpec) { spec.Reuse = "a" },
-		"has one reducer":             func(spec *api.JobSpec) { spec.Phases[0].Type, spec.Phases[0].ReducerCount = api.ReduceFiles, 2 },
-		"is not NAME=VALUE":           func(spec *api.JobSpec) { spec.Environment = []string{"A"} },
-		"two values":                  func(spec *api.JobSpec) { spec.Environment = []string{"A=1", "A=2"} },
-		"is set for each task":        func(spec *api.JobSpec) { spec.Environment = []string{"MOBULA_INPUT=a"} },
-		"write":                       func(spec *api.JobSpec) { spec.Publish = foreign },
+		"split excludes sidecars":     func(spec *api.JobSpec) { spec.SplitBytes, spec.RecordLines, spec.Sidecars = 1<<20, 1, []string{".bai"} },
+		"below the minimum":           func(spec *api.JobSpec) { spec.SplitBytes, spec.RecordLines = 1, 1 },
+		"either record-lines":         func(spec *api.JobSpec) { spec.SplitBytes, spec.RecordLines, spec.SplitFormat = 1<<20, 1, api.SplitVCF },
+		"is not fastq":                func(spec *api.JobSpec) { spec.SplitBytes, spec.SplitFormat = 1<<20, "bam" },
+		"no-header requires":          func(spec *api.JobSpec) { spec.SplitBytes, spec.SplitFormat, spec.NoHeader = 1<<20, api.SplitVCF, true },
+		"split requires a job": func(spec *api.JobSpec) {
+			spec.SplitBytes, spec.RecordLines, spec.Phases = 1<<20, 1, []api.Phase{reducePhase("cat", 1)}
+		},
+		"reuse requires":       func(spec *api.JobSpec) { spec.Reuse, spec.Phases = "a", []api.Phase{reducePhase("cat", 1)} },
+		"does not exist":       func(spec *api.JobSpec) { spec.Reuse = "a" },
+		"has one reducer":      func(spec *api.JobSpec) { spec.Phases[0].Type, spec.Phases[0].ReducerCount = api.ReduceFiles, 2 },
+		"is not NAME=VALUE":    func(spec *api.JobSpec) { spec.Environment = []string{"A"} },
+		"two values":           func(spec *api.JobSpec) { spec.Environment = []string{"A=1", "A=2"} },
+		"is set for each task": func(spec *api.JobSpec) { spec.Environment = []string{"MOBULA_INPUT=a"} },
+		"write":                func(spec *api.JobSpec) { spec.Publish = foreign },
 	} {
 		spec := f.newSpec(mapPhase("cat"))
 		change(&spec)

@@ -31,7 +31,7 @@ func TestSplitStaysWithinTheTaskQuota(t *testing.T) {
 	f.putObjects(map[string]string{"in/a": strings.Repeat("1234567\n", 1000)})
 	f.setQuota(&clusterpb.Quota{TaskCount: new(int64(quota))})
 	spec := f.newSpec(mapPhase("date +%s%N+1; sleep 0.3; date +%s%N-1"))
-	spec.SplitBytes = 1 << 10
+	spec.SplitBytes, spec.RecordLines = 1<<10, 1
 	events, runningCount := strings.Fields(f.runJob(spec)), 0
 	require.Len(t, events, 16)
 	for _, event := range slices.Sorted(slices.Values(events)) {

@@ -20,11 +20,11 @@ func TestJoinsNeverMergeRecords(t *testing.T) {
 	count := mapPhase(`printf %d "$(wc -l)"`)
 	for _, reducerCount := range []int{1, 3} {
 		spec := f.newSpec(count, reducePhase(sumNumbers, reducerCount), reducePhase(sumNumbers, 1))
-		spec.SplitBytes = 3 << 10
+		spec.SplitBytes, spec.RecordLines = 3<<10, 1
 		require.Equal(t, "1000\n", f.runJob(spec), "%d reducers", reducerCount)
 	}
 	spec := f.newSpec(count)
-	spec.SplitBytes = 3 << 10
+	spec.SplitBytes, spec.RecordLines = 3<<10, 1
 	status, _ := f.runToEnd(spec, api.JobSucceeded)
 	require.Equal(t, "385\n384\n231", f.readOutputs(status.ID))
 	spec.Join, spec.Reuse = api.JoinBytes, status.ID
@@ -44,100 +44,69 @@ func TestJoinsNeverMergeRecords(t *testing.T) {
 	}
 }
 
-func TestSplitNeverCutsFASTQByDefault(t *testing.T) {
+func TestSplitWithADeclaredFormat(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
+	running := startCluster(t, 1)
+	for name, test := range map[string]func(*fixture){
+		"fastq": testSplitOfFASTQ, "headers": testSplitRepeatsTheHeader, "both holders": testSplitOfATableOnBothHolders,
+	} {
+		t.Run(name, func(t *testing.T) { test(newFixture(t, running)) })
+	}
+}
+
+func testSplitOfFASTQ(f *fixture) {
 	records, bases := generateRecords(500), strings.Repeat("A", 300<<10)
 	wrapped := strings.Repeat("@read\nACGTACGT\nACGT\n+\nIIIIIIII\nIII@\n", 500)
 	f.putObjects(map[string]string{
 		"in/a": records, "in/b.gz": compressText(records), "in/long": "@" + bases + "\n" + bases + "\n+\n" + bases + "\n" + records + "\n",
-		"in/mentions": strings.Repeat("@name\nsome text\n", 2000),
-		"bad/wrapped": wrapped, "bad/later": records + wrapped, "bad/blank": records + "\n" + records, "bad/first": "\n" + records, "bad/empty.gz": "",
+		"bad/wrapped": wrapped, "bad/later": records + wrapped, "bad/blank": records + "\n" + records, "bad/empty.gz": "",
 	})
 	spec := f.newSpec(mapPhase(`awk 'NR % 4 == 3 && $0 == "+" {n++} END {print n + 0}'`), reducePhase(sumNumbers, 1))
-	spec.SplitBytes = 5000
-	require.Equal(t, "1501\n", f.runJob(spec))
+	spec.SplitBytes, spec.SplitFormat = 5000, api.SplitFASTQ
+	require.Equal(f, "1501\n", f.runJob(spec))
 
 	spec.Inputs = []string{f.getURL("bad/")}
 	status, results := f.runToEnd(spec, api.JobFailed)
-	require.Zero(t, status.SucceededCount)
+	require.Zero(f, status.SucceededCount)
 	for _, result := range results[:status.InputCount] {
-		require.Regexp(t, "--record-lines|empty.gz is empty", result.Error.Message, result.Input)
+		require.Regexp(f, "not FASTQ with four lines|empty.gz is empty", result.Error.Message, result.Input)
 	}
-	spec.Inputs, spec.RecordLines = []string{f.getURL("bad/wrapped")}, 6
+	spec.Inputs, spec.SplitFormat, spec.RecordLines = []string{f.getURL("bad/wrapped")}, "", 6
 	f.runJob(spec)
 }
 
-func TestSplitKeepsInterleavedMatesTogether(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
-	pairs := strings.Repeat("@read/1\nACGT\n+\nIIII\n@read/2\nACGT\n+\nIIII\n", 1000)
-	f.putObjects(map[string]string{"in/a": pairs, "in/b.gz": compressText(pairs)})
-	spec := f.newSpec(mapPhase(`awk 'NR % 8 == 5 && $0 == "@read/2"' | wc -l`), reducePhase(sumNumbers, 1))
-	spec.SplitBytes = 5010
-	require.Equal(t, "2000\n", f.runJob(spec))
-}
-
-func TestSplitRefusesAHeaderByDefault(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
-	rows := strings.Repeat("1234567\n", 1000)
-	f.putObjects(map[string]string{
-		"bad/a": "header\n" + rows, "bad/b.gz": compressText("header\n" + rows), "bad/c.csv.gz": compressText("name\nword\n" + rows),
-		"bad/vcf": "##fileformat=VCFv4.2\n" + rows, "bad/sam": "@HD\tVN:1.6\n@SQ\tSN:1\n" + rows,
-		"in/one-piece.csv": "header\n1\n", "in/one-piece.gz": compressText("header\n1\n"),
-	})
-	spec := f.newSpec(mapPhase("read; wc -l"), reducePhase(sumNumbers, 1))
-	spec.SplitBytes = 3 << 10
-	require.Equal(t, "2\n", f.runJob(spec))
-	spec.Inputs = []string{f.getURL("bad/")}
-	status, results := f.runToEnd(spec, api.JobFailed)
-	require.Zero(t, status.SucceededCount)
-	for _, result := range results[:status.InputCount] {
-		require.Contains(t, result.Error.Message, "header, which only the first piece would get", result.Input)
-	}
-	spec.Phases[0] = mapPhase("grep -c ^1")
-	require.Equal(t, "5000\n", f.runJob(spec))
-	spec.RecordLines, spec.Phases[0] = 1, mapPhase("bash -c 'grep -c ^1'")
-	require.Equal(t, "5000\n", f.runJob(spec))
-
-	f.putObjects(map[string]string{"numbers.tsv": rows})
-	spec.RecordLines, spec.Inputs = 0, []string{f.getURL("numbers.tsv")}
-	require.Equal(t, "1000\n", f.runJob(spec))
-	spec.Phases[0] = mapPhase("tail -n +2 | wc -l")
-	f.runToEnd(spec, api.JobFailed)
-}
-
-func TestKnownBugSplitMissesAHeaderThatLooksLikeARow(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
-	f.putObjects(map[string]string{"in/a": "name\n" + strings.Repeat("GATTACA\n", 1000)})
-	spec := f.newSpec(mapPhase("read; wc -l"), reducePhase(sumNumbers, 1))
-	spec.SplitBytes = 3 << 10
-	var violation error
-	if output := f.runJob(spec); output != "1000\n" {
-		violation = fmt.Errorf("a map that skips the header counted %q rows, expected 1000", output)
-	}
-	testenv.ExpectBug(t, "K17", violation)
-}
-
-func TestKnownBugSplitMissesAnIndirectUseOfTheHeader(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
-	f.putObjects(map[string]string{"in/a": "##fileformat=VCFv4.2\n#CHROM\tS1\n" + strings.Repeat("chr1\t0/1\n", 1000)})
+func testSplitRepeatsTheHeader(f *fixture) {
+	vcf := "##fileformat=VCFv4.2\n#CHROM\tS1\n" + strings.Repeat("chr1\t0/1\n", 1000)
+	f.putObjects(map[string]string{"in/a": vcf, "in/b.gz": compressText(vcf), "words": "name\n" + strings.Repeat("GATTACA\n", 1000)})
 	for _, command := range []string{
 		`grep '^#CHROM' "$MOBULA_INPUT_FILE" >header; grep -v '^#' | sed "s/^/$(cut -f2 header) /" | grep -c S1`,
 		`lines=$(wc -l) header_lines=2; echo $((lines - header_lines))`,
+		`awk -v s=chr1 '$1 == s' | wc -l`,
 	} {
 		spec := f.newSpec(mapPhase(command), reducePhase(sumNumbers, 1))
-		require.Equal(t, "1000\n", f.runJob(spec), command)
-		spec.SplitBytes = 3 << 10
-		var violation error
-		if output := f.runJob(spec); output != "1000\n" {
-			violation = fmt.Errorf("%s counted %q rows, expected 1000", command, output)
-		}
-		testenv.ExpectBug(t, "K17", violation)
+		spec.SplitBytes, spec.SplitFormat = 3<<10, api.SplitVCF
+		require.Equal(f, "2000\n", f.runJob(spec), command)
 	}
+	spec := f.newSpec(mapPhase("read; wc -l"))
+	spec.Inputs, spec.SplitBytes, spec.SplitFormat = []string{f.getURL("words")}, 4<<10, api.SplitCSV
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	require.Equal(f, "513\n487\n", f.readOutputs(status.ID))
+	spec.NoHeader, spec.Reuse = true, status.ID
+	require.Equal(f, "512\n487\n", f.runJob(spec), "a result of another format is not reused")
+}
+
+// The pieces last long enough to fill the slots of the task's node, so the other holder gets some.
+func testSplitOfATableOnBothHolders(f *fixture) {
+	var rows strings.Builder
+	for number := range 60_000 {
+		fmt.Fprintf(&rows, "%d,\"low yield\r\n\"\"again\"\"\"\r\n", number)
+	}
+	const header = "\ufeffid,note\r\n"
+	f.putObjects(map[string]string{"in/a.csv": header + rows.String()})
+	spec := f.newSpec(mapPhase(`sleep 0.2; read -r header; [[ $header == *id,note* && $(grep -c yield "$MOBULA_INPUT_FILE") == ` +
+		`$(grep -c again "$MOBULA_INPUT_FILE") ]] || exit 1; cat`))
+	spec.SplitBytes, spec.SplitFormat = 200_000, api.SplitCSV
+	require.True(f, rows.String() == f.runJob(spec))
 }
 
 func TestJoinRefusesPiecesThatCouldBeBinary(t *testing.T) {
@@ -156,7 +125,7 @@ func TestJoinRefusesPiecesThatCouldBeBinary(t *testing.T) {
 		require.Equal(t, fmt.Sprintln(size+1), f.runJob(spec))
 	}
 	spec = f.newSpec(mapPhase(`printf '\xdb\x0f\x49\x40'`))
-	spec.SplitBytes = 3 << 10
+	spec.SplitBytes, spec.RecordLines = 3<<10, 1
 	_, results := f.runToEnd(spec, api.JobFailed)
 	require.Contains(t, results[0].Error.Message, "--join bytes")
 	spec.SplitBytes = 1 << 20

@@ -1,18 +1,20 @@
 // Package split cuts text, gzip and BGZF files into pieces of whole records.
 //
-// Text and BGZF can be read from the middle. Such a file is divided into chunks without reading their bytes, and each piece runs from the
-// first record boundary after its chunk's start to the first after its chunk's end. A boundary is a number of newlines after that offset,
-// so with records of several lines each chunk's newlines are counted first. Plain gzip can only be cut in one pass, by a Cutter.
+// Text and BGZF can be read from the middle. The records of such a file are divided into chunks without reading their bytes,
+// and each piece runs from the boundary after its chunk's start to the one after its chunk's end. Where a boundary depends on
+// earlier bytes, each chunk is summarized first. Plain gzip can only be cut in one pass, by a Cutter. See journal/split.md.
 package split
 
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
@@ -40,15 +42,17 @@ var (
 
 // Chunk is a range of a file.
 type Chunk struct {
-	// Offset and End are in the file, and Size counts uncompressed bytes.
-	Offset, End, Size int64
-	IsCompressed      bool
+	// Offset and End are in the file. Its uncompressed bytes are SkipSize of the header, and then Size of records.
+	Offset, End, SkipSize, Size int64
+	IsCompressed                bool
 }
 
-// Piece is the records that follow HeadLineCount newlines from the chunk's start, up to TailLineCount newlines after its end.
+// Piece is the records between the boundaries that follow a chunk's start and its end.
 type Piece struct {
 	Chunk
-	HeadLineCount, TailLineCount int64
+	StartState, EndState State
+	// The first piece starts with the first record. It has the header even if it has no record.
+	IsFirst bool
 }
 
 // openStream returns the uncompressed bytes of the file between two offsets.
@@ -110,7 +114,12 @@ func (r *gzipReader) startMember() error {
 		return io.ErrUnexpectedEOF
 	}
 	r.member.Multistream(false)
-	r.isStreamed = true
+	// A block that has a wrong size must fail before its first byte, since the ends of the chunks depend on that size.
+	if r.isStreamed = !r.isBlock; r.isBlock && err == nil {
+		if r.decoded, err = io.ReadAll(io.LimitReader(&r.member, maxBlockDataSize+1)); err == nil {
+			r.isStreamed = len(r.decoded) > maxBlockDataSize
+		}
+	}
 	return err
 }
 
@@ -169,30 +178,33 @@ func openContent(file *io.SectionReader) (stream *bufio.Reader, isCompressed boo
 	return stream, isCompressed, err
 }
 
-// Divide returns the file's chunks of about chunkSize bytes, of which there is at least one. For plain gzip it returns a Cutter instead.
-func Divide(file *io.SectionReader, chunkSize int64) ([]Chunk, *Cutter, error) {
+// Divide returns the chunks of the file's records, which have about chunkSize bytes. There is at least one.
+// For plain gzip it returns a Cutter instead.
+func (l *Layout) Divide(file *io.SectionReader, chunkSize int64) (chunks []Chunk, _ *Cutter, _ error) {
 	stream, isCompressed, err := openContent(file)
 	if err != nil {
 		return nil, nil, err
 	}
-	sample, err := stream.Peek(sampleSize)
-	switch {
-	case err != nil && !errors.Is(err, io.EOF):
-		return nil, nil, err
-	case bytes.IndexByte(sample, 0) >= 0:
-		return nil, nil, fmt.Errorf("%w: it has a NUL byte, so it is neither text nor gzip or BGZF of text", ErrMalformed)
-	case !isCompressed:
-		var chunks []Chunk
-		for offset := int64(0); offset < file.Size() || chunks == nil; offset += chunkSize {
+	if !isCompressed {
+		for offset := l.HeaderSize; offset < file.Size() || chunks == nil; offset = chunks[len(chunks)-1].End {
 			size := min(chunkSize, file.Size()-offset)
 			chunks = append(chunks, Chunk{Offset: offset, End: offset + size, Size: size})
 		}
 		return chunks, nil, nil
 	}
-	if chunks, err := divideBlocks(file, chunkSize); chunks != nil || err != nil {
-		return chunks, nil, err
+	if chunks, err = divideBlocks(file, chunkSize); err != nil {
+		return nil, nil, err
 	}
-	return nil, &Cutter{stream: stream, pieceSize: chunkSize}, nil
+	if chunks == nil {
+		_, err := io.CopyN(io.Discard, stream, l.HeaderSize)
+		return nil, &Cutter{layout: l, file: file, stream: stream, pieceSize: chunkSize}, err
+	}
+	skipSize := l.HeaderSize
+	for len(chunks) > 1 && chunks[0].Size <= skipSize {
+		chunks, skipSize = chunks[1:], skipSize-chunks[0].Size
+	}
+	chunks[0].SkipSize, chunks[0].Size = skipSize, chunks[0].Size-skipSize
+	return chunks, nil, nil
 }
 
 // divideBlocks returns nil unless the whole file is BGZF blocks. It reads only their headers and trailers, which decompression checks later.
@@ -222,36 +234,20 @@ func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk, err 
 	return chunks, nil
 }
 
-// copyBytes copies up to size bytes. It returns how many it has copied, and how many of them are newlines.
-func copyBytes(output io.Writer, stream *bufio.Reader, size int64) (copied, lineCount int64, err error) {
-	for copied < size {
-		data, err := stream.Peek(int(min(size-copied, bufferSize)))
-		if err != nil && !errors.Is(err, io.EOF) || len(data) == 0 {
-			return copied, lineCount, ignoreEOF(err)
+// copyBytes copies size bytes, or to the end of stream, without a buffer of its own.
+func copyBytes(output io.Writer, stream *bufio.Reader, size int64) error {
+	for size > 0 {
+		data, err := stream.Peek(int(min(size, bufferSize)))
+		if ignoreEOF(err) != nil || len(data) == 0 {
+			return ignoreEOF(err)
 		}
 		if _, err := output.Write(data); err != nil {
-			return copied, lineCount, err
+			return err
 		}
-		copied, lineCount = copied+int64(len(data)), lineCount+int64(bytes.Count(data, []byte("\n")))
+		size -= int64(len(data))
 		_, _ = stream.Discard(len(data))
 	}
-	return copied, lineCount, nil
-}
-
-// copyLines copies through lineCount newlines, or to the end. It returns the count of bytes, and stops early once that exceeds limit.
-func copyLines(output io.Writer, stream *bufio.Reader, lineCount, limit int64) (copied, remainingLineCount int64, err error) {
-	for lineCount > 0 && copied <= limit {
-		data, err := stream.ReadSlice('\n')
-		if _, err := output.Write(data); err != nil {
-			return copied, lineCount, err
-		}
-		if copied += int64(len(data)); err == nil {
-			lineCount--
-		} else if !errors.Is(err, bufio.ErrBufferFull) {
-			return copied, lineCount, ignoreEOF(err)
-		}
-	}
-	return copied, lineCount, nil
+	return nil
 }
 
 func ignoreEOF(err error) error {
@@ -261,64 +257,93 @@ func ignoreEOF(err error) error {
 	return err
 }
 
-// CopyChunk writes the chunk's uncompressed bytes, and returns the number of its newlines.
-func CopyChunk(output io.Writer, file *io.SectionReader, chunk Chunk) (lineCount int64, err error) {
-	stream, err := openStream(file, chunk.Offset, chunk.End, chunk.IsCompressed)
+// openChunk returns the uncompressed bytes from the chunk's first record up to the offset end in the file.
+func openChunk(file *io.SectionReader, chunk Chunk, end int64) (*bufio.Reader, error) {
+	stream, err := openStream(file, chunk.Offset, end, chunk.IsCompressed)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	_, lineCount, err = copyBytes(output, stream, math.MaxInt64)
-	return lineCount, err
+	return stream, copyBytes(io.Discard, stream, chunk.SkipSize)
 }
 
-// Align returns the piece of a chunk that has this many newlines before its start and before its end. For records of one line any counts do.
-func Align(chunk Chunk, startLineCount, endLineCount, recordLineCount int64) Piece {
-	piece := Piece{Chunk: chunk, TailLineCount: recordLineCount - endLineCount%recordLineCount}
-	if chunk.Offset > 0 {
-		piece.HeadLineCount = recordLineCount - startLineCount%recordLineCount
+// SummarizeChunk writes the chunk's uncompressed bytes, and returns their summary.
+func (l *Layout) SummarizeChunk(output io.Writer, file *io.SectionReader, chunk Chunk) (Summary, error) {
+	stream, err := openChunk(file, chunk, chunk.End)
+	if err != nil {
+		return nil, err
 	}
-	return piece
+	summary := newSummarizer(l)
+	err = copyBytes(io.MultiWriter(output, summary), stream, math.MaxInt64)
+	return Summary(slices.Concat(summary.states...)), err
 }
 
-// CopyPiece writes the piece's bytes. It is empty if one record covers its whole chunk. content, unless nil, is what CopyChunk has written.
-func CopyPiece(output io.Writer, file *io.SectionReader, piece Piece, content io.Reader) error {
-	offset := piece.Offset
+// CopyPiece writes the piece's header and records. Unless it is the first, it writes nothing if no boundary belongs to its chunk.
+// content, unless nil, is what SummarizeChunk has written.
+func (l *Layout) CopyPiece(output io.Writer, file *io.SectionReader, piece Piece, content io.Reader) error {
+	source := piece.Chunk
 	if content != nil {
-		offset = piece.End
+		source.Offset, source.SkipSize = piece.End, 0
 	}
-	stream, err := openStream(file, offset, file.Size(), piece.IsCompressed)
+	stream, err := openChunk(file, source, file.Size())
 	if err != nil {
 		return err
 	}
 	if content != nil {
 		stream = bufio.NewReaderSize(io.MultiReader(content, stream), bufferSize)
 	}
-	// If the first boundary lies beyond the chunk, it is the next piece's first too.
-	headSize, remainingLineCount, err := copyLines(io.Discard, stream, piece.HeadLineCount, piece.Size)
-	if err != nil || remainingLineCount > 0 || headSize > piece.Size {
+	head := newLineReader(stream, io.Discard)
+	if head.limit = piece.Size; !piece.IsFirst {
+		l.copyToBoundary(head, piece.StartState)
+	}
+	if errors.Is(head.err, errBeyondLimit) {
+		return nil
+	} else if head.err != nil {
+		return ignoreEOF(head.err)
+	}
+	remainder, err := openStream(file, piece.End, file.Size(), piece.IsCompressed)
+	if err != nil {
 		return err
 	}
-	if _, _, err := copyBytes(output, stream, piece.Size-headSize); err != nil {
+	tail := newLineReader(remainder, io.Discard)
+	l.copyToBoundary(tail, piece.EndState)
+	size := piece.Size + tail.offset - head.offset
+	if tail.err != nil && !errors.Is(tail.err, io.EOF) || size == 0 && !piece.IsFirst {
+		return ignoreEOF(tail.err)
+	}
+	if err := l.writeHeader(output, file, piece.IsFirst); err != nil {
 		return err
 	}
-	_, _, err = copyLines(output, stream, piece.TailLineCount, math.MaxInt64)
-	return err
+	if err := copyBytes(output, stream, size); err != nil || tail.err == nil {
+		return err
+	}
+	// Only the end of the stream shows that its last blocks are intact.
+	_, err = stream.Peek(1)
+	return ignoreEOF(err)
 }
 
 // Cutter cuts one stream into consecutive pieces.
 type Cutter struct {
+	layout    *Layout
+	file      *io.SectionReader
 	stream    *bufio.Reader
 	pieceSize int64
+	// state is that at the next piece's start.
+	state State
 }
 
 // CopyNext writes the next piece, and reports whether another follows.
-func (c *Cutter) CopyNext(output io.Writer, recordLineCount int64) (hasMore bool, err error) {
-	_, lineCount, err := copyBytes(output, c.stream, c.pieceSize)
-	if err == nil {
-		_, _, err = copyLines(output, c.stream, recordLineCount-lineCount%recordLineCount, math.MaxInt64)
+func (c *Cutter) CopyNext(output io.Writer) (hasMore bool, err error) {
+	if err := c.layout.writeHeader(output, c.file, c.state == nil); err != nil {
+		return false, err
 	}
-	if err == nil {
-		_, err = c.stream.Peek(1)
+	summary := &summarizer{c.layout, []State{c.layout.copyState(c.state)}}
+	output = io.MultiWriter(output, summary)
+	if err := copyBytes(output, c.stream, c.pieceSize); err != nil {
+		return false, err
 	}
-	return err == nil, ignoreEOF(err)
+	buffered := bufio.NewWriter(output)
+	tail := newLineReader(c.stream, buffered)
+	c.layout.copyToBoundary(tail, summary.states[0])
+	hasMore, c.state = tail.peekByte() >= 0, summary.states[0]
+	return hasMore, cmp.Or(ignoreEOF(tail.err), buffered.Flush())
 }

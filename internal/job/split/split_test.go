@@ -33,28 +33,34 @@ func compressBlocks(random *rand.Rand, text []byte) (file []byte) {
 	return file
 }
 
-func listPieces(data []byte, size, recordLineCount int64) (pieces []string, isSeekable bool, err error) {
+func listPieces(data []byte, size int64, format Format) (pieces []string, isSeekable bool, err error) {
 	file := io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data)))
-	chunks, cutter, err := Divide(file, size)
+	layout, err := ReadLayout(file, format)
+	if err != nil {
+		return nil, false, err
+	}
+	chunks, cutter, err := layout.Divide(file, size)
 	for hasMore := cutter != nil; hasMore && err == nil; {
 		var piece strings.Builder
-		hasMore, err = cutter.CopyNext(&piece, recordLineCount)
+		hasMore, err = cutter.CopyNext(&piece)
 		pieces = append(pieces, piece.String())
 	}
-	var lineCount int64
+	var state State
 	for index := 0; index < len(chunks) && err == nil; index++ {
-		var content, piece bytes.Buffer
+		var content, output bytes.Buffer
 		var kept io.Reader
-		var chunkLineCount int64
-		if recordLineCount > 1 {
-			if chunkLineCount, err = CopyChunk(&content, file, chunks[index]); index%2 == 0 {
+		piece := Piece{Chunk: chunks[index], StartState: state, IsFirst: index == 0}
+		if layout.NeedsSummaries() {
+			summary, err := layout.SummarizeChunk(&content, file, piece.Chunk)
+			if err != nil {
+				return nil, false, err
+			}
+			if piece.EndState = layout.ApplySummary(state, summary); index%2 == 0 {
 				kept = &content
 			}
 		}
-		if err == nil {
-			err = CopyPiece(&piece, file, Align(chunks[index], lineCount, lineCount+chunkLineCount, recordLineCount), kept)
-		}
-		pieces, lineCount = append(pieces, piece.String()), lineCount+chunkLineCount
+		err = layout.CopyPiece(&output, file, piece, kept)
+		pieces, state = append(pieces, output.String()), piece.EndState
 	}
 	return pieces, cutter == nil, err
 }
@@ -74,7 +80,7 @@ func TestPiecesHoldWholeRecords(t *testing.T) {
 			"text": text, "bgzf": bgzf, "gzip": compressMember(text, nil), "mixed": append(bgzf[:len(bgzf):len(bgzf)], compressMember(nil, nil)...),
 		} {
 			description := fmt.Sprintf("seed %d, %s", seed, format)
-			pieces, isSeekable, err := listPieces(file, size, recordLineCount)
+			pieces, isSeekable, err := listPieces(file, size, Format{RecordLineCount: recordLineCount})
 			require.NoError(t, err, description)
 			require.Equal(t, format == "text" || format == "bgzf", isSeekable, description)
 			require.Equal(t, string(text), strings.Join(pieces, ""), description)
@@ -103,7 +109,7 @@ func TestMalformedFilesAreRefused(t *testing.T) {
 	}
 	for index, file := range files {
 		for _, recordLineCount := range []int64{1, 4} {
-			_, _, err := listPieces(file, 1000, recordLineCount)
+			_, _, err := listPieces(file, 1000, Format{RecordLineCount: recordLineCount})
 			require.ErrorIs(t, err, ErrMalformed, index)
 		}
 	}
