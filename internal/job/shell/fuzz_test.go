@@ -25,7 +25,6 @@ func FuzzParse(f *testing.F) {
 	functionSubstitution := regexp.MustCompile(`\$\{[\s|]`)
 	f.Fuzz(func(t *testing.T, text string) {
 		ReadsStdinOnce(text)
-		IgnoresHeader(text)
 		ParseScript(text)
 		command, err := Parse(text)
 		if err != nil {

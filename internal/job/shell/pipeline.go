@@ -300,7 +300,8 @@ func readsAllInput(stages []*syntax.Stmt) bool {
 
 var (
 	// levelIndependentPrograms neither read SHLVL nor run the user's code.
-	levelIndependentPrograms = slices.Concat(exhaustiveReaders, lineFilters, searchPrograms, Decompressors,
+	levelIndependentPrograms = slices.Concat(exhaustiveReaders, searchPrograms, Decompressors,
+		strings.Fields("cat cut tr wc sort uniq rev tee cp mv rm mktemp cd base64 md5sum sha1sum sha256sum sha512sum cksum"),
 		strings.Fields("basename dirname readlink realpath head seq expr bc date stat ls mkdir touch nl od comm join cmp diff samtools tabix"))
 	// awkEnvironmentPattern matches an argument with which awk may read its environment, start a program or load code.
 	awkEnvironmentPattern = regexp.MustCompile(`^-[^Fv]|ENVIRON|SYMTAB|system|getline|@\s*[a-zA-Z_]|(^|[^|])\|($|[^|])`)
