@@ -213,7 +213,6 @@ const (
 	OutputConflict      TaskErrorCode = "OutputConflict"
 	InvalidOutput       TaskErrorCode = "InvalidOutput"
 	LineTooLong         TaskErrorCode = "LineTooLong"
-	ToolMismatch        TaskErrorCode = "ToolMismatch"
 	OutOfSpace          TaskErrorCode = "OutOfSpace"
 	UpstreamFailed      TaskErrorCode = "UpstreamFailed"
 	Cancelled           TaskErrorCode = "Cancelled"

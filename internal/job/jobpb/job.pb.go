@@ -1634,11 +1634,7 @@ type Result struct {
 	// The bytes of stderr before the part that the result has.
 	StderrOffset int64 `protobuf:"varint,14,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
 	// Set only with files, for their provenance.
-	InputVersion string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
-	// Of a successful task: the checksum of the installed programs that it names. Zero before format version 3.
-	ProgramChecksum uint64 `protobuf:"fixed64,18,opt,name=program_checksum,json=programChecksum,proto3" json:"program_checksum,omitempty"`
-	// The same for only the programs in tool directories. All results of a stage agree on it, unless it is zero.
-	ToolChecksum  uint32 `protobuf:"fixed32,19,opt,name=tool_checksum,json=toolChecksum,proto3" json:"tool_checksum,omitempty"`
+	InputVersion  string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1792,20 +1788,6 @@ func (x *Result) GetInputVersion() string {
 	return ""
 }
 
-func (x *Result) GetProgramChecksum() uint64 {
-	if x != nil {
-		return x.ProgramChecksum
-	}
-	return 0
-}
-
-func (x *Result) GetToolChecksum() uint32 {
-	if x != nil {
-		return x.ToolChecksum
-	}
-	return 0
-}
-
 // OutputFile is a file that a task left in its output directory.
 type OutputFile struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1885,12 +1867,10 @@ type ReusedOutput struct {
 	FileBucket *clusterpb.Bucket `protobuf:"bytes,3,opt,name=file_bucket,json=fileBucket,proto3" json:"file_bucket,omitempty"`
 	FileKeys   []string          `protobuf:"bytes,4,rep,name=file_keys,json=fileKeys,proto3" json:"file_keys,omitempty"`
 	// The object that references blob, unless that is inline.
-	OutputBucket *clusterpb.Bucket `protobuf:"bytes,5,opt,name=output_bucket,json=outputBucket,proto3" json:"output_bucket,omitempty"`
-	OutputKey    string            `protobuf:"bytes,6,opt,name=output_key,json=outputKey,proto3" json:"output_key,omitempty"`
-	// Of the earlier job.
-	SubmittedUnixMs int64 `protobuf:"varint,7,opt,name=submitted_unix_ms,json=submittedUnixMs,proto3" json:"submitted_unix_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	OutputBucket  *clusterpb.Bucket `protobuf:"bytes,5,opt,name=output_bucket,json=outputBucket,proto3" json:"output_bucket,omitempty"`
+	OutputKey     string            `protobuf:"bytes,6,opt,name=output_key,json=outputKey,proto3" json:"output_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReusedOutput) Reset() {
@@ -1963,13 +1943,6 @@ func (x *ReusedOutput) GetOutputKey() string {
 		return x.OutputKey
 	}
 	return ""
-}
-
-func (x *ReusedOutput) GetSubmittedUnixMs() int64 {
-	if x != nil {
-		return x.SubmittedUnixMs
-	}
-	return 0
 }
 
 type Task struct {
@@ -2309,7 +2282,6 @@ type Outcome struct {
 	StderrLastLine string `protobuf:"bytes,8,opt,name=stderr_last_line,json=stderrLastLine,proto3" json:"stderr_last_line,omitempty"`
 	HasFiles       bool   `protobuf:"varint,30,opt,name=has_files,json=hasFiles,proto3" json:"has_files,omitempty"`
 	IsReused       bool   `protobuf:"varint,31,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
-	ToolChecksum   uint32 `protobuf:"fixed32,32,opt,name=tool_checksum,json=toolChecksum,proto3" json:"tool_checksum,omitempty"`
 	// An encoded mobula.metadata.NewResult.
 	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
 	// The agent keeps the result, and the ticket of its output, until the attempt is revoked.
@@ -2424,13 +2396,6 @@ func (x *Outcome) GetIsReused() bool {
 		return x.IsReused
 	}
 	return false
-}
-
-func (x *Outcome) GetToolChecksum() uint32 {
-	if x != nil {
-		return x.ToolChecksum
-	}
-	return 0
 }
 
 func (x *Outcome) GetResult() []byte {
@@ -3230,13 +3195,11 @@ type PieceRequest struct {
 	Delimiters string `protobuf:"bytes,254,opt,name=delimiters,proto3" json:"delimiters,omitempty"`
 	IsFirst    bool   `protobuf:"varint,8,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	// Summarize the chunk, and run nothing. A compressed chunk is kept for the next request with this id.
-	Summarizes bool   `protobuf:"varint,9,opt,name=summarizes,proto3" json:"summarizes,omitempty"`
-	Id         uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
-	End        int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
-	// That of the task's node. A holder with another one declines.
-	ProgramChecksum uint64 `protobuf:"fixed64,13,opt,name=program_checksum,json=programChecksum,proto3" json:"program_checksum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Summarizes    bool   `protobuf:"varint,9,opt,name=summarizes,proto3" json:"summarizes,omitempty"`
+	Id            uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
+	End           int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PieceRequest) Reset() {
@@ -3363,13 +3326,6 @@ func (x *PieceRequest) GetId() uint64 {
 func (x *PieceRequest) GetEnd() int64 {
 	if x != nil {
 		return x.End
-	}
-	return 0
-}
-
-func (x *PieceRequest) GetProgramChecksum() uint64 {
-	if x != nil {
-		return x.ProgramChecksum
 	}
 	return 0
 }
@@ -3609,7 +3565,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\xd1\x05\n" +
+	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\x8d\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3630,15 +3586,13 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tis_reused\x18\f \x01(\bR\bisReused\x12,\n" +
 	"\x05files\x18\r \x03(\v2\x16.mobula.job.OutputFileR\x05files\x12#\n" +
 	"\rstderr_offset\x18\x0e \x01(\x03R\fstderrOffset\x12#\n" +
-	"\rinput_version\x18\x0f \x01(\tR\finputVersion\x12)\n" +
-	"\x10program_checksum\x18\x12 \x01(\x06R\x0fprogramChecksum\x12#\n" +
-	"\rtool_checksum\x18\x13 \x01(\aR\ftoolChecksum\"m\n" +
+	"\rinput_version\x18\x0f \x01(\tR\finputVersionJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"m\n" +
 	"\n" +
 	"OutputFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x1b\n" +
-	"\tstaged_id\x18\x04 \x01(\tR\bstagedId\"\xbf\x02\n" +
+	"\tstaged_id\x18\x04 \x01(\tR\bstagedId\"\x99\x02\n" +
 	"\fReusedOutput\x12%\n" +
 	"\x04blob\x18\x01 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x127\n" +
@@ -3647,8 +3601,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tfile_keys\x18\x04 \x03(\tR\bfileKeys\x12;\n" +
 	"\routput_bucket\x18\x05 \x01(\v2\x16.mobula.cluster.BucketR\foutputBucket\x12\x1d\n" +
 	"\n" +
-	"output_key\x18\x06 \x01(\tR\toutputKey\x12*\n" +
-	"\x11submitted_unix_ms\x18\a \x01(\x03R\x0fsubmittedUnixMs\"\xf7\x02\n" +
+	"output_key\x18\x06 \x01(\tR\toutputKeyJ\x04\b\a\x10\b\"\xf7\x02\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -3677,7 +3630,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
 	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\x12*\n" +
-	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\x96\x04\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\xf7\x03\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -3691,12 +3644,11 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"has_stderr\x18\a \x01(\bR\thasStderr\x12(\n" +
 	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\x12\x1b\n" +
 	"\thas_files\x18\x1e \x01(\bR\bhasFiles\x12\x1b\n" +
-	"\tis_reused\x18\x1f \x01(\bR\bisReused\x12#\n" +
-	"\rtool_checksum\x18  \x01(\aR\ftoolChecksum\x12\x16\n" +
+	"\tis_reused\x18\x1f \x01(\bR\bisReused\x12\x16\n" +
 	"\x06result\x18\t \x01(\fR\x06result\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\x12*\n" +
-	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\x9c\x02\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\x9c\x02\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
@@ -3752,7 +3704,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\aR\aattempt\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xe6\x03\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xc1\x03\n" +
 	"\fPieceRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x12\x16\n" +
@@ -3774,8 +3726,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"summarizes\x12\x0e\n" +
 	"\x02id\x18\n" +
 	" \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\v \x01(\x03R\x03end\x12)\n" +
-	"\x10program_checksum\x18\r \x01(\x06R\x0fprogramChecksumJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\f\x10\r\"\xb1\x01\n" +
+	"\x03end\x18\v \x01(\x03R\x03endJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb1\x01\n" +
 	"\rPieceResponse\x12\x19\n" +
 	"\asummary\x18\xfa\x01 \x03(\x03R\asummary\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x12\x16\n" +

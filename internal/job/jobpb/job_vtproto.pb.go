@@ -1541,22 +1541,6 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ToolChecksum != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ToolChecksum))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x9d
-	}
-	if m.ProgramChecksum != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProgramChecksum))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0x91
-	}
 	if m.InputPartCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InputPartCount))
 		i--
@@ -1789,11 +1773,6 @@ func (m *ReusedOutput) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SubmittedUnixMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SubmittedUnixMs))
-		i--
-		dAtA[i] = 0x38
 	}
 	if len(m.OutputKey) > 0 {
 		i -= len(m.OutputKey)
@@ -2286,14 +2265,6 @@ func (m *Outcome) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0x88
-	}
-	if m.ToolChecksum != 0 {
-		i -= 4
-		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ToolChecksum))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x85
 	}
 	if m.IsReused {
 		i--
@@ -3176,12 +3147,6 @@ func (m *PieceRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.ProgramChecksum != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProgramChecksum))
-		i--
-		dAtA[i] = 0x69
-	}
 	if m.End != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.End))
 		i--
@@ -4027,12 +3992,6 @@ func (m *Result) SizeVT() (n int) {
 	if m.InputPartCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.InputPartCount))
 	}
-	if m.ProgramChecksum != 0 {
-		n += 10
-	}
-	if m.ToolChecksum != 0 {
-		n += 6
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4110,9 +4069,6 @@ func (m *ReusedOutput) SizeVT() (n int) {
 	l = len(m.OutputKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SubmittedUnixMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SubmittedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4299,9 +4255,6 @@ func (m *Outcome) SizeVT() (n int) {
 	}
 	if m.IsReused {
 		n += 3
-	}
-	if m.ToolChecksum != 0 {
-		n += 6
 	}
 	if m.IsOutOfSpace {
 		n += 3
@@ -4623,9 +4576,6 @@ func (m *PieceRequest) SizeVT() (n int) {
 	}
 	if m.End != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.End))
-	}
-	if m.ProgramChecksum != 0 {
-		n += 9
 	}
 	if m.SkipSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SkipSize))
@@ -9191,26 +9141,6 @@ func (m *Result) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 18:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProgramChecksum", wireType)
-			}
-			m.ProgramChecksum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ProgramChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 19:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToolChecksum", wireType)
-			}
-			m.ToolChecksum = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ToolChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9654,25 +9584,6 @@ func (m *ReusedOutput) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.OutputKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SubmittedUnixMs", wireType)
-			}
-			m.SubmittedUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SubmittedUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10928,16 +10839,6 @@ func (m *Outcome) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsReused = bool(v != 0)
-		case 32:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToolChecksum", wireType)
-			}
-			m.ToolChecksum = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ToolChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 33:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsOutOfSpace", wireType)
@@ -13083,16 +12984,6 @@ func (m *PieceRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 13:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProgramChecksum", wireType)
-			}
-			m.ProgramChecksum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ProgramChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkipSize", wireType)
@@ -18214,26 +18105,6 @@ func (m *Result) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 18:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProgramChecksum", wireType)
-			}
-			m.ProgramChecksum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ProgramChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 19:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToolChecksum", wireType)
-			}
-			m.ToolChecksum = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ToolChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18693,25 +18564,6 @@ func (m *ReusedOutput) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.OutputKey = stringValue
 			iNdEx = postIndex
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SubmittedUnixMs", wireType)
-			}
-			m.SubmittedUnixMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.SubmittedUnixMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19973,16 +19825,6 @@ func (m *Outcome) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsReused = bool(v != 0)
-		case 32:
-			if wireType != 5 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ToolChecksum", wireType)
-			}
-			m.ToolChecksum = 0
-			if (iNdEx + 4) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ToolChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
-			iNdEx += 4
 		case 33:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsOutOfSpace", wireType)
@@ -22147,16 +21989,6 @@ func (m *PieceRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 13:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProgramChecksum", wireType)
-			}
-			m.ProgramChecksum = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ProgramChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 250:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SkipSize", wireType)

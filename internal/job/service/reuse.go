@@ -120,7 +120,7 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 		if result.FormatVersion < format.Version4 {
 			continue
 		}
-		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result, SubmittedUnixMs: record.SubmittedUnixMs}
+		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result}
 		if !reused.Blob.IsInline() {
 			reused.OutputBucket, reused.OutputKey = shuffle.NewOutputSource(plan, row).GetBucket(), row.OutputKey
 		}
