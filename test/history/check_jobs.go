@@ -55,7 +55,7 @@ func (c *checker) checkJob(job *Job, values *valueTable) (snapshot []Entry) {
 			snapshot, digests[result.Input] = append(snapshot, Entry{key, value}), values.getValue(value).Digest
 		}
 	}
-	c.reportJobErrors(job, checkResults(job), checkOutputs(job, digests), checkFiles(job), c.checkReuse(job), checkSightings(job))
+	c.reportJobErrors(job, checkResults(job), checkOutputs(job, digests), checkFiles(job), c.checkReuse(job), checkSightings(job), checkImage(job))
 	return completeEntries(selected, snapshot)
 }
 

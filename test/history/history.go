@@ -146,6 +146,8 @@ type Job struct {
 	// Published holds the URLs under the job's publish prefix, and Text the input of a job that splits it.
 	Published []string `json:",omitempty"`
 	Text      string   `json:",omitempty"`
+	// Image is set if the job names one.
+	Image *JobImage `json:",omitempty"`
 	// Sightings holds each distinct ETag that an output URL has shown, from the submission to the last pass.
 	Sightings map[string][]string
 }

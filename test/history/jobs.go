@@ -82,6 +82,12 @@ func (w *Workload) completeJob(job *Job, random *rand.Rand) bool {
 	if !w.submitJob(job, random) {
 		return false
 	}
+	w.recordJob(job)
+	return true
+}
+
+// recordJob waits for a submitted job, and reads its results.
+func (w *Workload) recordJob(job *Job) {
 	err := w.recorder.waitForJob(w.ctx, job)
 	if err == nil {
 		err = RetryUntilSuccess(w.ctx, func() error { return w.recorder.readResults(w.ctx, job) })
@@ -92,7 +98,6 @@ func (w *Workload) completeJob(job *Job, random *rand.Rand) bool {
 	w.recorder.mutex.Lock()
 	defer w.recorder.mutex.Unlock()
 	w.recorder.history.Jobs = append(w.recorder.history.Jobs, job)
-	return true
 }
 
 // submitJob resends the submission with one token, through random gateways, until it has an answer.

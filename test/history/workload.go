@@ -43,6 +43,8 @@ const firstDeletableKey = 7
 type WorkloadConfig struct {
 	GroupCount int
 	WithJobs   bool
+	// WithImages adds jobs in images, which need real tasks.
+	WithImages bool
 	// IsPaced makes the clients slow outside the calls of StartBurst, and large objects rare.
 	IsPaced bool
 }
@@ -111,6 +113,9 @@ func (r *Recorder) StartWorkload(ctx context.Context, config WorkloadConfig) *Wo
 		w.startResendingClient(g)
 		if g.number%groupsPerBulkClient == 0 {
 			w.startClient(choosePaced(w, largeWriteInterval, pacedLargeWriteInterval), w.writeLargeObject)
+			if config.WithImages {
+				w.startClient(jobInterval, w.runImageJob)
+			}
 			if config.WithJobs {
 				w.startPipelineClients(g)
 				for _, shape := range jobShapes {

@@ -160,7 +160,9 @@ func ListFaults() []string { return slices.Sorted(maps.Keys(faults)) }
 func (r *run) runLoad() (hasRecovered bool) {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	r.workload = r.recorder.StartWorkload(ctx, history.WorkloadConfig{GroupCount: r.GroupCount, WithJobs: true, IsPaced: r.IsPaced})
+	r.workload = r.recorder.StartWorkload(ctx, history.WorkloadConfig{
+		GroupCount: r.GroupCount, WithJobs: true, WithImages: r.Dial == nil, IsPaced: r.IsPaced,
+	})
 	defer r.workload.Stop()
 	if r.LargeJobInputCount > 0 && !r.runStep("the upload of inputs", func() error { return r.workload.StartLargeJobs(r.LargeJobInputCount) }) {
 		return false

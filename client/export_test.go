@@ -1,0 +1,4 @@
+package client
+
+// StoreImage lets tests upload bytes that AddImage would never build.
+var StoreImage = (*Client).storeImage
