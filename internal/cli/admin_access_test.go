@@ -131,7 +131,7 @@ func TestJobsHaveTheirSubmittersRights(t *testing.T) {
 	requireRefusal(t, "shell s3://runs/in2/a", "may not")
 	succeeded := submitMapJob(t, "cat", "--output", "s3://runs/out/", "s3://runs/in/*")
 	runLine(t, "job wait "+succeeded)
-	require.Equal(t, "in/ain/b", runLine(t, "job cat "+succeeded))
+	require.Equal(t, "in/a\nin/b\n", runLine(t, "job cat "+succeeded))
 	statLine := "stat --json s3://runs/out/" + succeeded + "/runs/in/a"
 	input := decodeLines[api.ObjectStatus](t, runLine(t, "stat --json s3://runs/in/a"))[0]
 	expected := &api.Provenance{JobID: succeeded, Input: "s3://runs/in/a", InputVersion: input.Version, Commands: []string{"cat"}}

@@ -41,6 +41,7 @@ func TestUsageErrors(t *testing.T) {
 		"run --reducers 2 --reduce cat":                     "follow a --reduce",
 		"run --map cat --overwrite s3://b/":                 "requires --publish",
 		"run --map cat --record-lines 4 s3://b/":            "requires --split",
+		"run --map cat --split 1MB s3://b/":                 "requires either --record-lines",
 		"run --reduce-files ls --reducers 2":                "has one task",
 		"run --reduce cat --reducers 0":                     "positive integer",
 		"run --map cat --cpu NaN s3://b/":                   "positive number",
