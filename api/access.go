@@ -8,6 +8,15 @@ type AccessKey struct {
 	User      string `json:"user"`
 	// CreatedAt is omitted for the key that `mobula init` generated.
 	CreatedAt time.Time `json:"created_at,omitzero"`
+	// Suspended is set from a recovery until an administrator resumes the key.
+	Suspended bool `json:"suspended,omitempty"`
+}
+
+// KeySelection has exactly one field.
+type KeySelection struct {
+	AccessKey string `json:"access_key,omitempty"`
+	User      string `json:"user,omitempty"`
+	All       bool   `json:"all,omitempty"`
 }
 
 // AccessKeyList lists keys by user and ID.

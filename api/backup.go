@@ -56,6 +56,10 @@ type RecoveryStatus struct {
 	UnreadableCount int64 `json:"unreadable_count"`
 	// UnderreplicatedCount counts those whose record names no copy in some data site.
 	UnderreplicatedCount int64 `json:"underreplicated_count"`
+	// SalvagePending is set from a recovery that may have undone writes until a salvage has ended.
+	SalvagePending bool `json:"salvage_pending"`
+	// SuspendedKeyCount counts the access keys that await an administrator since a recovery.
+	SuspendedKeyCount int `json:"suspended_key_count"`
 }
 
 // BackupChunk is a part of a group's snapshot.

@@ -551,6 +551,27 @@ paths:
       responses:
         "200": {description: The snapshots., content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /admin/salvage/finish:
+    post:
+      summary: Declare that every storage node's copies have been salvaged (administrators only)
+      responses:
+        "204": {description: Done.}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/keys/suspended:
+    get:
+      summary: List the access keys that a recovery has suspended (administrators only)
+      responses:
+        "200": {description: The list., content: {application/json: {schema: {$ref: "#/components/schemas/AccessKeyList"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/keys/resume:
+    post:
+      summary: End the suspension of access keys (administrators only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/KeySelection"}}}
+      responses:
+        "200": {description: The request., content: {application/json: {schema: {$ref: "#/components/schemas/KeySelection"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /admin/backups/{id}:
     delete:
       summary: Delete the bytes that only this backup lists (administrators only)
@@ -747,6 +768,14 @@ components:
         access_key: {type: string}
         user: {type: string}
         created_at: {type: string, format: date-time}
+        suspended: {type: boolean, description: Set from a recovery until an administrator resumes the key.}
+    KeySelection:
+      type: object
+      description: Has exactly one property.
+      properties:
+        access_key: {type: string}
+        user: {type: string}
+        all: {type: boolean}
     AccessKeyList:
       type: object
       properties:
@@ -1238,6 +1267,8 @@ components:
         checking: {type: boolean, description: Set from a restore until every record has been compared with the storage nodes.}
         unreadable_count: {type: integer, description: The restored versions and parts of which no live node has a copy.}
         underreplicated_count: {type: integer, description: Those whose record names no copy in some data site.}
+        salvage_pending: {type: boolean, description: Set from a recovery that may have undone writes until a salvage has ended.}
+        suspended_key_count: {type: integer}
     BackupGroup:
       type: object
       properties:

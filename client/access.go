@@ -41,6 +41,21 @@ func (c *Client) RevokeAccessKey(ctx context.Context, accessKey string) error {
 	return c.callWithoutReply(ctx, http.MethodDelete, "keys/"+escapeSegment(accessKey), nil)
 }
 
+// ListSuspendedKeys returns the keys of all users that a recovery has suspended. It requires an administrator.
+func (c *Client) ListSuspendedKeys(ctx context.Context) ([]api.AccessKey, error) {
+	reply, err := callAPI[api.AccessKeyList](ctx, c, request{method: http.MethodGet, path: "admin/keys/suspended"}, nil)
+	if err != nil {
+		return nil, err
+	}
+	return reply.Keys, nil
+}
+
+// ResumeAccessKeys ends the suspension of keys. It requires an administrator.
+func (c *Client) ResumeAccessKeys(ctx context.Context, selection api.KeySelection) error {
+	_, err := callAPI[api.KeySelection](ctx, c, request{method: http.MethodPost, path: "admin/keys/resume"}, selection)
+	return err
+}
+
 // CreateGroup creates a group unless it exists. It requires an administrator.
 func (c *Client) CreateGroup(ctx context.Context, group string) error {
 	return c.callWithoutReply(ctx, http.MethodPut, "admin/groups/"+escapeSegment(group), nil)

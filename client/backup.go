@@ -255,3 +255,8 @@ func (c *Client) uploadGroup(ctx context.Context, backupID string, group api.Bac
 func (c *Client) SalvageCopies(ctx context.Context, page api.SalvageRequest) (*api.SalvageReport, error) {
 	return callAPI[api.SalvageReport](ctx, c, request{method: http.MethodPost, path: "admin/salvage", holdTime: salvageHoldTime}, page)
 }
+
+// FinishSalvage declares that every storage node's copies have been salvaged. It requires an administrator.
+func (c *Client) FinishSalvage(ctx context.Context) error {
+	return c.callWithoutReply(ctx, http.MethodPost, "admin/salvage/finish", nil)
+}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -85,18 +86,18 @@ func newKeyCommand() *cobra.Command {
 		}
 		return printCredentials(in, credentials, *asJSON)
 	})
+	var onlySuspended bool
 	list := newListingCommand(
 		&cobra.Command{Use: "ls [USER]", Short: "List access keys, by default your own", Example: "  mobula admin key ls alice", Args: cobra.MaximumNArgs(1)},
 		func(in *invocation) ([]api.AccessKey, error) {
-			return in.client.ListAccessKeys(in.ctx, in.getOptionalArgument())
-		},
-		[]any{"ACCESS KEY", "USER", "CREATED"},
-		func(key api.AccessKey) []any {
-			if key.CreatedAt.IsZero() {
-				return []any{key.AccessKey, key.User, "with the cluster"}
+			if onlySuspended && len(in.arguments) == 0 {
+				return in.client.ListSuspendedKeys(in.ctx)
 			}
-			return []any{key.AccessKey, key.User, formatTime(key.CreatedAt)}
-		})
+			keys, err := in.client.ListAccessKeys(in.ctx, in.getOptionalArgument())
+			return slices.DeleteFunc(keys, func(key api.AccessKey) bool { return onlySuspended && !key.Suspended }), err
+		},
+		[]any{"ACCESS KEY", "USER", "CREATED"}, formatKeyRow)
+	list.Flags().BoolVar(&onlySuspended, "suspended", false, "list the keys that a recovery has suspended; without USER, of all users")
 	revoke := &cobra.Command{
 		Use:     "revoke ACCESS_KEY",
 		Short:   "Revoke an access key and the URLs that it has presigned",
@@ -104,7 +105,8 @@ func newKeyCommand() *cobra.Command {
 		Args:    cobra.ExactArgs(1),
 		RunE:    runWithClient(func(in *invocation) error { return in.client.RevokeAccessKey(in.ctx, in.arguments[0]) }),
 	}
-	return newGroupCommand("key", "Rotate and revoke access keys; every user may manage their own", add, list, revoke)
+	return newGroupCommand("key", "Rotate and revoke access keys; every user may manage their own",
+		add, list, revoke, newKeyIssueCommand(), newKeyResumeCommand())
 }
 
 func newUserGroupCommand() *cobra.Command {

@@ -84,6 +84,12 @@ func printRecoveryStatus(output io.Writer, status *api.ClusterStatus) {
 	if status.Recovery == nil {
 		return
 	}
+	if count := status.Recovery.SuspendedKeyCount; count > 0 {
+		fmt.Fprintf(output, "%d access keys are suspended since a recovery; see 'mobula admin key resume'\n\n", count)
+	}
+	if status.Recovery.SalvagePending {
+		fmt.Fprint(output, "the writes that a recovery has undone await 'mobula admin salvage'\n\n")
+	}
 	for _, backup := range status.Recovery.Backups {
 		fmt.Fprintf(output, "backup %s of %s: %s; retains %d deleted objects, %s of at most %s\n\n", backup.ID, formatTime(backup.Time),
 			backup.State, backup.RetainedCount, formatBytes(backup.RetainedBytes), formatBytes(backup.MaxRetainedBytes))

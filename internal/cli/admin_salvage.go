@@ -51,11 +51,10 @@ func salvageAfterRestore(in *invocation) {
 		}
 	}
 	if err := salvageNodes(in, in.stderr, defaultSalvageBucket); err != nil {
-		fmt.Fprintf(in.stderr, "warning: the metadata is restored, but the salvage is incomplete; run 'mobula admin salvage' with an administrator's key that the backup has: %s\n", escapeText(err.Error()))
+		fmt.Fprintf(in.stderr, "warning: the metadata is restored, but the salvage is incomplete; run 'mobula admin salvage': %s\n", escapeText(err.Error()))
 	}
 }
 
-// isRefusal is true once the restore has undone the caller's access key.
 func isRefusal(err error) bool { return err != nil && !client.IsTransient(err) }
 
 func isReadyForSalvage(status *api.ClusterStatus) bool {
@@ -120,6 +119,9 @@ func salvageNodes(in *invocation, output io.Writer, bucket string) error {
 		if err := salvages.Wait(); err != nil {
 			return err
 		}
+	}
+	if len(errs) == 0 {
+		errs = append(errs, in.client.FinishSalvage(in.ctx))
 	}
 	_, err = fmt.Fprintf(output, "%d copies have no record, and %d of them are damaged; %d new objects in s3://%s/lost+found/.\n", total.CopyCount, total.DamagedCount, total.CreatedCount, bucket)
 	return errors.Join(append(errs, err)...)

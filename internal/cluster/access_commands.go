@@ -21,6 +21,9 @@ const (
 
 // ChangeAccess changes a user group, a grant or a quota. It fails with Absent if the change names a missing row.
 func (m *Member) ChangeAccess(ctx context.Context, change *clusterpb.AccessChange) error {
+	if grant := change.GetDowngradeGrant(); grant != nil {
+		grant.IsDowngraded = true
+	}
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_ChangeAccess{ChangeAccess: change}})
 }
 
@@ -129,9 +132,13 @@ func putGrant(m *Map, grant *clusterpb.Grant) ([]*clusterpb.Row, error) {
 	return []*clusterpb.Row{newGrantRow(grant)}, nil
 }
 
-// IsDowngrade reports whether grant is a read grant that would replace a write grant.
+// IsDowngrade reports whether grant is a read grant that would replace a write grant, or has replaced one.
 func (m *Map) IsDowngrade(grant *clusterpb.Grant) bool {
-	return !grant.Write && m.containsGrant(grant) && m.grantSets[grantSetKey{grant.BucketId, grant.GranteeId}].byPrefix[grant.Prefix].Write
+	if grant.Write || !m.containsGrant(grant) {
+		return false
+	}
+	existing := m.grantSets[grantSetKey{grant.BucketId, grant.GranteeId}].byPrefix[grant.Prefix]
+	return existing.Write || existing.IsDowngraded
 }
 
 func downgradeGrant(m *Map, grant *clusterpb.Grant) ([]*clusterpb.Row, error) {

@@ -8,7 +8,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -85,7 +84,7 @@ func (m *Member) runKnownMapSaves() {
 		rows := append(current.listAmendingRows(), newSettingsRow(current.settings))
 		for index, row := range rows {
 			if key := row.GetAccessKey(); key != nil {
-				rows[index] = newAccessKeyRow(&clusterpb.AccessKey{Id: key.Id, UserId: key.UserId})
+				rows[index] = newAccessKeyRow(&clusterpb.AccessKey{Id: key.Id, UserId: key.UserId, IsSuspended: key.IsSuspended})
 			}
 		}
 		if err := writeDeltaFile(m.knownMapPath, &clusterpb.MapDelta{Version: current.version, Rows: rows}); err != nil {
@@ -107,8 +106,8 @@ func (m *Member) GetKnownMap() *Map {
 	return m.GetMap()
 }
 
-// EncodeBackupAmendment returns the topology of m and the other rows of known, for amendBackup.
-func (m *Map) EncodeBackupAmendment(known *Map, keepsLaterBuckets bool) ([]byte, error) {
+// MergeKnownRows returns the topology of m and the other rows of known, for BackupAmendment.Known.
+func (m *Map) MergeKnownRows(known *Map) *clusterpb.MapDelta {
 	// The epoch describes the rows of known.
 	settings := proto.CloneOf(m.settings)
 	settings.RecoveryVersion = known.settings.GetRecoveryVersion()
@@ -117,8 +116,7 @@ func (m *Map) EncodeBackupAmendment(known *Map, keepsLaterBuckets bool) ([]byte,
 		row.Version = m.topologyVersion
 	}
 	// A node with both roles has two rows, and that of the topology prevails.
-	delta := &clusterpb.MapDelta{Version: known.version, Rows: append(known.listAmendingRows(), rows...)}
-	return (&clusterpb.BackupAmendment{Known: delta, KeepsLaterBuckets: keepsLaterBuckets}).MarshalVT()
+	return &clusterpb.MapDelta{Version: known.version, Rows: append(known.listAmendingRows(), rows...)}
 }
 
 func (m *Map) listAllGrants() []*clusterpb.Grant {
@@ -135,8 +133,12 @@ func amendBackup(batch *pebble.Batch, encoded []byte) error {
 }
 
 // EncodeAmendmentCommand returns the command that applies amendment to a control group which continues from an old replica.
-func EncodeAmendmentCommand(amendment []byte) ([]byte, error) {
-	return (&clusterpb.Command{FormatVersion: format.Current, Operation: &clusterpb.Command_AmendMap{AmendMap: amendment}}).MarshalVT()
+func EncodeAmendmentCommand(amendment *clusterpb.BackupAmendment) ([]byte, error) {
+	encoded, err := amendment.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	return (&clusterpb.Command{FormatVersion: format.Current, Operation: &clusterpb.Command_AmendMap{AmendMap: encoded}}).MarshalVT()
 }
 
 // amendMap leaves an empty map empty, and saves the nodes and the topology for its initial rows. The order of its rows varies, but not their result.
@@ -146,14 +148,20 @@ func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte) error {
 		return err
 	}
 	if s.working.version == 0 {
-		return saveKnownNodes(batch, amendment.Known)
+		return saveAmendment(batch, amendment)
+	}
+	if amendment.Known == nil {
+		return s.amendAccess(batch, amendment)
 	}
 	saved, known := s.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
 	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known), listNodeRemovals(saved, known), listLaterStorageNodes(saved, known))
 	if amendment.KeepsLaterBuckets {
 		rows = append(rows, listLaterBuckets(saved.applyRows(saved.version, rows), known)...)
 	}
-	return s.writeRows(batch, saved.version, rows)
+	if err := s.writeRows(batch, saved.version, rows); err != nil {
+		return err
+	}
+	return s.amendAccess(batch, amendment)
 }
 
 // listNodeRemovals returns the removed nodes of known, unless saved has them as metadata nodes.
@@ -267,35 +275,15 @@ func listRevocations(saved, known *Map) (rows []*clusterpb.Row) {
 	return rows
 }
 
-// listKeyChanges gives the users of saved their keys in known. A saved map has no secret of a later key, so an administrator can
-// be left without one. That user keeps the oldest revoked key if it is the initial one, which signs the restore, or if no administrator has a key.
+// listKeyChanges gives the users of saved their keys in known. A gateway that has restarted lacks the secrets of the later ones.
 func listKeyChanges(saved, known *Map) (rows []*clusterpb.Row) {
-	// hasUsableKey has an element for each user that has not been deleted.
-	hasUsableKey, hasAdministratorKey := map[uint64]bool{}, false
-	for id, key := range known.accessKeys {
-		userID := key.UserId
-		if key.Secret == "" && key.SealedSecret == nil {
-			key = saved.accessKeys[id]
-		}
-		isUsable := key != nil && saved.users[userID] != nil
-		if hasUsableKey[userID] = hasUsableKey[userID] || isUsable; isUsable {
-			rows, hasAdministratorKey = append(rows, newAccessKeyRow(key)), hasAdministratorKey || saved.users[userID].Administrator
+	for _, key := range known.accessKeys {
+		if saved.users[key.UserId] != nil && (key.Secret != "" || key.SealedSecret != nil) {
+			rows = append(rows, newAccessKeyRow(key))
 		}
 	}
-	keys := slices.SortedFunc(maps.Values(saved.accessKeys), func(a, b *clusterpb.AccessKey) int {
-		return cmp.Or(cmp.Compare(a.CreatedUnixMs, b.CreatedUnixMs), cmp.Compare(a.Id, b.Id))
-	})
-	isAdministratorKey := func(key *clusterpb.AccessKey) bool { return saved.users[key.UserId].GetAdministrator() }
-	hasRemainingAdministrator := slices.ContainsFunc(keys, func(key *clusterpb.AccessKey) bool {
-		_, exists := hasUsableKey[key.UserId]
-		return exists && isAdministratorKey(key)
-	})
-	for _, key := range keys {
-		switch isUsable, exists := hasUsableKey[key.UserId]; {
-		case known.accessKeys[key.Id] != nil:
-		case isAdministratorKey(key) && !isUsable && (exists && key.CreatedUnixMs == 0 || !hasAdministratorKey && (exists || !hasRemainingAdministrator)):
-			hasUsableKey[key.UserId] = true
-		default:
+	for id, key := range saved.accessKeys {
+		if known.accessKeys[id] == nil {
 			rows = append(rows, markDeleted(newAccessKeyRow(key)))
 		}
 	}

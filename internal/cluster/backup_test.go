@@ -1,8 +1,6 @@
 package cluster
 
 import (
-	"maps"
-	"slices"
 	"strings"
 	"testing"
 
@@ -28,7 +26,7 @@ func TestAmendedBackupAllowsNothingThatTheKnownMapDenies(t *testing.T) {
 	require.Len(t, grants, 1)
 	require.Equal(t, "reduced/", grants[0].Prefix)
 	require.False(t, grants[0].Write)
-	require.NotNil(t, amended.GetAccessKey("last"), "the last administrator key stays")
+	require.Nil(t, amended.GetAccessKey("last"))
 
 	require.Empty(t, listRevocations(saved, known.applyRows(19, nil)), "the known map is older")
 	require.Empty(t, listRevocations(saved, known.applyRows(30, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{RecoveryVersion: 25})})), "the known map has another epoch")
@@ -64,36 +62,26 @@ func TestAmendedBackupDeletesNothingThatTheKnownMapKeeps(t *testing.T) {
 func TestAmendmentOmitsLifecycleRules(t *testing.T) {
 	rules := []*clusterpb.LifecycleRule{{Prefix: strings.Repeat("x", 1<<20)}}
 	known := new(Map).applyRows(20, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{}), newBucketRow(&clusterpb.Bucket{Id: 10, LifecycleRules: rules})})
-	amendment, err := known.EncodeBackupAmendment(known, true)
+	amendment, err := known.MergeKnownRows(known).MarshalVT()
 	require.NoError(t, err)
 	require.Less(t, len(amendment), 1024)
 }
 
-// The known keys have no secrets, as after a restart of the gateway.
-func TestAmendedBackupKeepsOnlyTheRevokedKeysThatAdministratorsNeed(t *testing.T) {
-	const bobID = 10
+func TestRecoverySuspendsAllKeysButTheOperators(t *testing.T) {
+	const earlierID, laterID = 10, 30
 	saved := new(Map).applyRows(20, []*clusterpb.Row{
-		newUserRow(NewInitialAdministrator()), newUserRow(&clusterpb.User{Id: bobID, Administrator: true}),
-		newAccessKeyRow(&clusterpb.AccessKey{Id: "initial", UserId: AdministratorID, Secret: "secret"}),
-		newAccessKeyRow(&clusterpb.AccessKey{Id: "second", UserId: AdministratorID, Secret: "secret", CreatedUnixMs: 1}),
-		newAccessKeyRow(&clusterpb.AccessKey{Id: "bob", UserId: bobID, Secret: "secret", CreatedUnixMs: 2}),
+		newSettingsRow(&clusterpb.Settings{IsInitialKeyRevoked: true}), newUserRow(&clusterpb.User{Id: earlierID, Name: "bob"}),
+		newAccessKeyRow(&clusterpb.AccessKey{Id: "earlier", UserId: earlierID, CreatedUnixMs: 1}),
 	})
-	for name, test := range map[string]struct {
-		knownKeys    map[string]uint64
-		expectedKeys []string
-	}{
-		"the other administrator is removed": {map[string]uint64{"later": AdministratorID}, []string{"initial"}},
-		"the other administrator remains":    {map[string]uint64{"later": AdministratorID, "bob": bobID}, []string{"initial", "bob"}},
-		"the first administrator is removed": {map[string]uint64{"later": bobID}, []string{"bob"}},
-		"an earlier key remains":             {map[string]uint64{"second": AdministratorID, "later": bobID}, []string{"second"}},
-	} {
-		known := new(Map).applyRows(30, nil)
-		for id, userID := range test.knownKeys {
-			known = known.applyRows(30, []*clusterpb.Row{newAccessKeyRow(&clusterpb.AccessKey{Id: id, UserId: userID})})
-		}
-		amended := saved.applyRows(saved.version, listRevocations(saved, known))
-		require.ElementsMatch(t, test.expectedKeys, slices.Collect(maps.Keys(amended.accessKeys)), name)
-	}
+	amended := saved.applyRows(saved.version, listSuspensions(saved, &clusterpb.CreateUser{
+		User: &clusterpb.User{Id: laterID, Name: "bob", Administrator: true}, AccessKey: &clusterpb.AccessKey{Id: "later", UserId: laterID},
+	}))
+	require.True(t, amended.GetAccessKey("earlier").IsSuspended)
+	require.False(t, amended.GetAccessKey("later").IsSuspended)
+	require.Equal(t, "bob-30", amended.GetFirstAdministrator().Name)
+
+	initial := &clusterpb.CreateUser{User: NewInitialAdministrator(), AccessKey: &clusterpb.AccessKey{Id: "initial", UserId: AdministratorID}}
+	require.Nil(t, saved.applyRows(saved.version, listSuspensions(saved, initial)).GetAccessKey("initial"))
 }
 
 func TestAmendedBackupKeepsTheLaterHostsOfADrainedNodesReplicas(t *testing.T) {

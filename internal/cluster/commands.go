@@ -62,6 +62,10 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return addAccessKey(m, operation.AddAccessKey)
 	case *clusterpb.Command_RevokeAccessKey:
 		return revokeAccessKey(m, operation.RevokeAccessKey)
+	case *clusterpb.Command_ResumeKeys:
+		return resumeKeys(m, operation.ResumeKeys)
+	case *clusterpb.Command_SetSalvagePending:
+		return setSalvagePending(m, operation.SetSalvagePending), nil
 	case *clusterpb.Command_SealSecrets:
 		return replaceClearSecrets(m, operation.SealSecrets), nil
 	case *clusterpb.Command_ChangeAccess:
@@ -82,7 +86,8 @@ func getDurability(command *clusterpb.Command) consensus.Durability {
 		return consensus.AllSites // See ConfirmEarlierChange.
 	}
 	switch command.Operation.(type) {
-	case nil, *clusterpb.Command_RegisterNode, *clusterpb.Command_SetReplicas, *clusterpb.Command_SetDataSites, *clusterpb.Command_ChangeTopology:
+	case nil, *clusterpb.Command_RegisterNode, *clusterpb.Command_SetReplicas, *clusterpb.Command_SetDataSites, *clusterpb.Command_ChangeTopology,
+		*clusterpb.Command_SetSalvagePending:
 		return consensus.Majority
 	default:
 		return consensus.AllSites

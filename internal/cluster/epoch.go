@@ -22,16 +22,26 @@ const epochKey = "e"
 // knownNodesKey holds what a restore knew of the nodes and the topology, until an empty map gets its initial rows.
 const knownNodesKey = "k"
 
-func saveKnownNodes(batch *pebble.Batch, known *clusterpb.MapDelta) error {
-	rows := slices.DeleteFunc(known.GetRows(), func(row *clusterpb.Row) bool { return row.GetNode() == nil && !isTopologyRow(row) })
+// accessAmendmentKey holds the rest of that amendment, since format version 4.
+const accessAmendmentKey = "K"
+
+func saveAmendment(batch *pebble.Batch, amendment *clusterpb.BackupAmendment) error {
+	rows := slices.DeleteFunc(amendment.Known.GetRows(), func(row *clusterpb.Row) bool { return row.GetNode() == nil && !isTopologyRow(row) })
 	encoded, err := (&clusterpb.MapDelta{Rows: rows}).MarshalVT()
 	if err != nil {
 		return err
 	}
-	return batch.Set([]byte(knownNodesKey), encoded, nil)
+	if err := batch.Set([]byte(knownNodesKey), encoded, nil); err != nil || !amendment.SuspendsKeys {
+		return err
+	}
+	amendment.Known = nil
+	if encoded, err = amendment.MarshalVT(); err != nil {
+		return err
+	}
+	return batch.Set([]byte(accessAmendmentKey), encoded, nil)
 }
 
-// amendInitialRows does nothing unless saveKnownNodes has run.
+// amendInitialRows does nothing unless saveAmendment has run.
 func (s *stateMachine) amendInitialRows(batch *pebble.Batch) error {
 	encoded, exists, err := getValue(batch, []byte(knownNodesKey))
 	if err != nil || !exists {
@@ -43,7 +53,17 @@ func (s *stateMachine) amendInitialRows(batch *pebble.Batch) error {
 	}
 	known := new(Map).applyRows(0, delta.Rows)
 	rows := slices.Concat(listSiteChanges(s.working, known), listNodeRemovals(s.working, known), listLaterStorageNodes(s.working, known))
-	return errors.Join(batch.Delete([]byte(knownNodesKey), nil), s.writeRows(batch, s.working.version, rows))
+	if err := errors.Join(batch.Delete([]byte(knownNodesKey), nil), s.writeRows(batch, s.working.version, rows)); err != nil {
+		return err
+	}
+	if encoded, exists, err = getValue(batch, []byte(accessAmendmentKey)); err != nil || !exists {
+		return err
+	}
+	amendment := &clusterpb.BackupAmendment{Known: delta}
+	if err := errors.Join(amendment.UnmarshalVT(encoded), batch.Delete([]byte(accessAmendmentKey), nil)); err != nil {
+		return err
+	}
+	return s.amendAccess(batch, amendment)
 }
 
 // BeginEpoch implements consensus.EpochObserver.

@@ -172,6 +172,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 			return nil, err
 		}
 	}
+	isUpgrade := s.formatVersion < format.Version4
 	if err := s.ratchetFormatVersion(batch, commandVersion); err != nil {
 		return nil, err
 	}
@@ -185,6 +186,11 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	rows = advancePlacementEpoch(s.working, version, command, rows)
 	if err := s.writeRows(batch, version, rows); err != nil {
 		return nil, err
+	}
+	if commandVersion >= format.Version4 && (isUpgrade || slices.ContainsFunc(rows, isKeyDeletion)) {
+		if err := s.recordInitialKeyRevocation(batch); err != nil {
+			return nil, err
+		}
 	}
 	if commandVersion >= format.Version3 {
 		rows = omitLifecycleRules(rows)

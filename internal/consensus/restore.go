@@ -75,25 +75,6 @@ func (h *Host) receiveRestoreChunk(_ context.Context, _ rpc.NodeID, chunk *conse
 	return &rpc.Empty{}, g.writeRestoredRows(chunk, rows)
 }
 
-// VisitBackupRows passes the rows of a backup's chunk to visit, in the order of their keys.
-func VisitBackupRows(chunk []byte, visit func(key, value []byte)) error {
-	decoder, err := getChunkDecoder()
-	if err != nil {
-		return err
-	}
-	rows, err := decoder.DecodeAll(chunk, nil)
-	for err == nil && len(rows) > 0 {
-		var key, value []byte
-		if key, rows, err = cutField(rows); err != nil {
-			break
-		}
-		if value, rows, err = cutField(rows); err == nil {
-			visit(key, value)
-		}
-	}
-	return err
-}
-
 func (g *Group) writeRestoredRows(chunk *consensuspb.RestoreChunk, rows []byte) (err error) {
 	t := &g.restoreTarget
 	t.mutex.Lock()

@@ -1,7 +1,7 @@
 package maintenance_test
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,7 +14,6 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestRebalancingWaitsForTheMetadataNodesOfASite(t *testing.T) {
@@ -61,22 +60,15 @@ func startRepairBehindLostBlob(t *testing.T, size int) *fixture {
 	return f
 }
 
-func TestKnownBugSmallerBlobWithoutCopiesDelaysRepairs(t *testing.T) {
-	f := startRepairBehindLostBlob(t, 16<<20-1)
-	violation := errors.New("a copy of 4 bytes was not repaired in 20 s")
-	for start := time.Now(); violation != nil && time.Since(start) < 20*time.Second; time.Sleep(100 * time.Millisecond) {
-		if _, err := f.runFsck(false); err == nil && f.countStoredCopies() == 2 {
-			violation = nil
-		}
+func TestBlobWithoutCopiesDelaysNoRepair(t *testing.T) {
+	for _, size := range []int{16<<20 - 1, 16 << 20} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			f := startRepairBehindLostBlob(t, size)
+			f.waitUntil(func(c *assert.CollectT) {
+				_, err := f.runFsck(false)
+				assert.NoError(c, err)
+				assert.EqualValues(c, 2, f.countStoredCopies())
+			})
+		})
 	}
-	testenv.ExpectBug(t, "N296", violation)
-}
-
-func TestLargeBlobWithoutCopiesDelaysNoRepair(t *testing.T) {
-	f := startRepairBehindLostBlob(t, 16<<20)
-	f.waitUntil(func(c *assert.CollectT) {
-		_, err := f.runFsck(false)
-		assert.NoError(c, err)
-		assert.EqualValues(c, 2, f.countStoredCopies())
-	})
 }

@@ -1,6 +1,8 @@
 package maintenance
 
 import (
+	"github.com/mobula-store/mobula/internal/object"
+
 	"context"
 	"errors"
 	"fmt"
@@ -85,20 +87,35 @@ func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite i
 	if isExtraCopy {
 		minFreeBytes = cluster.ComputeWriteReserve(member.GetNodeStatus(nodes[0]))
 	}
-	return s.copyToNode(ctx, stored, nodes[0], next.remove, minFreeBytes)
+	return CopyToNode(ctx, s.objects, stored, NewCopy{Node: nodes[0], Replaced: next.remove, MinFreeBytes: minFreeBytes})
 }
 
-// copyToNode makes a verified copy on node and links it, instead of replaced unless that is nil.
+// NewCopy describes a copy that CopyToNode makes.
+type NewCopy struct {
+	Node rpc.NodeID
+	// Sources holds the bytes. If it is nil, the blob's own copies do.
+	Sources []*blobpb.Copy
+	// Replaced, unless nil, is unlinked together with the link.
+	Replaced     *blobpb.Copy
+	MinFreeBytes int64
+}
+
+// CopyToNode makes a verified copy of stored and links it.
 // After an error the new copy is referenced or an orphan, so nothing is cleaned up here.
-func (s *Service) copyToNode(ctx context.Context, stored *blobpb.Blob, node rpc.NodeID, replaced *blobpb.Copy, minFreeBytes int64) (*blobpb.Copy, error) {
-	ticket := s.objects.Metadata.OpenTicket(stored.Id.Shard)
+func CopyToNode(ctx context.Context, objects *object.Service, stored *blobpb.Blob, added NewCopy) (*blobpb.Copy, error) {
+	ticket := objects.Metadata.OpenTicket(stored.Id.Shard)
 	defer ticket.Close()
 	ctx, cancel := withTransferTimeout(ctx, stored.Size)
 	defer cancel()
-	if err := s.objects.Blobs.ReplicateWithReserve(ctx, node, ticket.ID, stored, minFreeBytes); err != nil {
+	source := stored
+	if added.Sources != nil {
+		source = &blobpb.Blob{Id: stored.Id, Size: stored.Size, Checksum: stored.Checksum, Copies: added.Sources}
+	}
+	if err := objects.Blobs.ReplicateWithReserve(ctx, added.Node, ticket.ID, source, added.MinFreeBytes); err != nil {
 		return nil, err
 	}
-	return &blobpb.Copy{Node: uint32(node), Id: ticket.ID}, s.objects.Metadata.ReplaceCopy(ctx, ticket, stored, replaced, node)
+	err := objects.Metadata.ReplaceCopy(ctx, ticket, stored, added.Replaced, added.Node)
+	return &blobpb.Copy{Node: uint32(added.Node), Id: ticket.ID}, err
 }
 
 // removeSurplusCopy unlinks a copy once every byte of the kept ones has been verified.

@@ -132,7 +132,7 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 				if !w.canConfirmMoves() {
 					return nil
 				}
-				_, err := w.copyToNode(ctx, record.Blob, receiver, record.Copy, 0)
+				_, err := CopyToNode(ctx, w.objects, record.Blob, NewCopy{Node: receiver, Replaced: record.Copy})
 				return ignoreChangedBlob(err)
 			})
 		}

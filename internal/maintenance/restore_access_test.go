@@ -48,7 +48,7 @@ func TestKnownBugNewAddressOfAnEmptiedNodePreventsARestore(t *testing.T) {
 	testenv.ExpectBug(t, "N320", violation)
 }
 
-func TestKnownBugRestoreFromReplicasOfAnEarlierSecretsKeyLocksOutEveryUser(t *testing.T) {
+func TestRestoreFromReplicasOfAnEarlierSecretsKeyKeepsItsAdministrator(t *testing.T) {
 	f, snapshots, replacement := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir(), t.TempDir()
 	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
 		require.NoError(t, os.CopyFS(filepath.Join(snapshots, name), os.DirFS(directory)))
@@ -69,11 +69,9 @@ func TestKnownBugRestoreFromReplicasOfAnEarlierSecretsKeyLocksOutEveryUser(t *te
 		}
 		f.StartNode(name)
 	}
-	var violation error
 	f.waitUntil(func(c *assert.CollectT) {
 		_, restoreErr := f.client.RestoreMetadata(f.ctx, api.ChangeRequest{Apply: true})
-		_, violation = f.client.ListUsers(f.ctx)
-		assert.True(c, violation == nil || strings.Contains(violation.Error(), "secrets.key opens"), "restore: %v; list: %v", restoreErr, violation)
+		_, err := f.client.ListUsers(f.ctx)
+		assert.NoError(c, err, "restore: %v", restoreErr)
 	})
-	testenv.ExpectBug(t, "N319", violation)
 }

@@ -1,7 +1,7 @@
 package maintenance_test
 
 import (
-	"errors"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,7 +15,6 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // newFixtureWithKeptCopiesInEast undoes a write that east has confirmed alone, and adds west again.
@@ -37,30 +36,23 @@ func (f *fixture) formatEastRemovalProblems(t require.TestingT) string {
 	return strings.Join(plan.Problems, "; ")
 }
 
-func TestSiteRemovalIsRefusedIfItsKeptCopiesCannotBeChecked(t *testing.T) {
+func TestRemovalOfASiteThatWasAloneIsRefusedUntilTheSalvageHasEnded(t *testing.T) {
 	f := newFixtureWithKeptCopiesInEast(t)
-	f.Links.SetCuts(link.Direction{From: "west-gateway-1", To: "east-storage-1"}, link.Direction{From: "west-gateway-1", To: "east-storage-2"})
-	f.waitUntil(func(c *assert.CollectT) {
-		assert.Contains(c, f.formatEastRemovalProblems(c), "could not be checked within")
-	})
-	f.cutLink("east", "west")
-	f.waitUntil(func(c *assert.CollectT) {
-		assert.Empty(c, f.formatEastRemovalProblems(c), "a site that is cut off stays removable")
-	})
-}
-
-func TestKnownBugSiteRemovalIgnoresTheKeptCopiesOfStoppedNodes(t *testing.T) {
-	f := newFixtureWithKeptCopiesInEast(t)
-	f.waitUntil(func(c *assert.CollectT) { assert.Contains(c, f.formatEastRemovalProblems(c), "keeps copies") })
-	for _, name := range []string{"east-storage-1", "east-storage-2"} {
-		f.StopNode(name)
-		f.waitUntil(func(c *assert.CollectT) { assert.False(c, f.GetGateway("west").Member.IsLive(rpc.ComputeNodeID(name))) })
+	for _, stoppedPrefix := range []string{"east-storage", "east-metadata"} {
+		stopped := slices.DeleteFunc(f.ListNodeNames(), func(name string) bool { return !strings.HasPrefix(name, stoppedPrefix) })
+		for _, name := range stopped {
+			f.StopNode(name)
+		}
+		require.Contains(t, f.formatEastRemovalProblems(t), "mobula admin salvage", stoppedPrefix)
+		for _, name := range stopped {
+			f.StartNode(name)
+		}
 	}
-	var violation error
-	if !strings.Contains(f.formatEastRemovalProblems(t), "mobula admin salvage") {
-		violation = errors.New("the plan does not mention the only copies of a confirmed write")
-	}
-	testenv.ExpectBug(t, "N282", violation)
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := f.client.DeleteKeptCopies(f.ctx)
+		require.NoError(c, err)
+		assert.Empty(c, f.formatEastRemovalProblems(c))
+	})
 }
 
 func TestSiteRemovalReturnsAfterItsVotersHaveLeft(t *testing.T) {
@@ -91,7 +83,7 @@ func TestSiteRemovalReturnsAfterItsVotersHaveLeft(t *testing.T) {
 	require.NotContains(t, voterSites, "west")
 }
 
-func TestKnownBugForcedRemovalRevivesARevokedKey(t *testing.T) {
+func TestForcedRemovalSuspendsAKeyWhoseRevocationItUndoes(t *testing.T) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	key, west := f.CreateUser("alice"), f.GetGateway("west").Objects
 	f.Links.SetCuts(link.Direction{From: "east", To: "west"}, link.Direction{From: "west", To: "east"},
@@ -112,30 +104,9 @@ func TestKnownBugForcedRemovalRevivesARevokedKey(t *testing.T) {
 	})
 	f.objects = west
 	f.applyChange((*topology.Administrator).RemoveSite, "east", *request)
-	var violation error
 	f.waitUntil(func(c *assert.CollectT) {
-		if clusterMap, err := west.RefreshMap(f.ctx); assert.NoError(c, err) && len(clusterMap.ListAccessKeys(key.UserId)) > 0 {
-			violation = errors.New("the map has the revoked key")
-		}
+		clusterMap, err := west.RefreshMap(f.ctx)
+		require.NoError(c, err)
+		assert.True(c, clusterMap.GetAccessKey(key.Id).GetIsSuspended())
 	})
-	testenv.ExpectBug(t, "N316", violation)
-}
-
-func TestKnownBugSiteRemovalIgnoresKeptCopiesWithoutItsMetadataNodes(t *testing.T) {
-	f := newFixtureWithKeptCopiesInEast(t)
-	for range 2 {
-		f.putObject("garbage", []byte("data"))
-	}
-	for _, name := range f.ListNodeNames() {
-		if strings.HasPrefix(name, "east-metadata") {
-			f.KillNode(name)
-		}
-	}
-	var violation error
-	f.waitUntil(func(c *assert.CollectT) {
-		if problems := f.formatEastRemovalProblems(c); !strings.Contains(problems, "mobula admin salvage") && assert.Empty(c, problems) {
-			violation = errors.New("the plan does not mention the only copies of a confirmed write")
-		}
-	})
-	testenv.ExpectBug(t, "N341", violation)
 }

@@ -1,6 +1,8 @@
 package maintenance
 
 import (
+	"github.com/mobula-store/mobula/internal/blob"
+
 	"context"
 	"sync"
 	"time"
@@ -8,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mobula-store/mobula/internal/object"
-	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -36,18 +37,50 @@ func withTransferTimeout(ctx context.Context, size int64) (context.Context, cont
 type pacer struct {
 	mutex    sync.Mutex
 	nextTime time.Time
+	// refunded, unless nil, is closed by the next refund.
+	refunded chan struct{}
 }
 
+func convertCost(cost int64, costPerSecond float64) time.Duration {
+	return time.Duration(float64(cost) / costPerSecond * float64(time.Second))
+}
+
+// waitForTurn serves concurrent callers in no order.
 func (p *pacer) waitForTurn(ctx context.Context, cost int64, costPerSecond float64) error {
-	p.mutex.Lock()
-	startTime := p.nextTime
-	if earliest := time.Now().Add(-maxBurst); startTime.Before(earliest) {
-		startTime = earliest
+	for ctx.Err() == nil {
+		delay, refunded := p.tryCharge(convertCost(cost, costPerSecond))
+		if delay <= 0 {
+			break
+		}
+		select {
+		case <-time.After(delay):
+		case <-refunded:
+		case <-ctx.Done():
+		}
 	}
-	p.nextTime = startTime.Add(time.Duration(float64(cost) / costPerSecond * float64(time.Second)))
-	p.mutex.Unlock()
-	wait.Pause(ctx, time.Until(startTime))
 	return ctx.Err()
+}
+
+// tryCharge charges duration, unless it returns a positive delay.
+func (p *pacer) tryCharge(duration time.Duration) (delay time.Duration, refunded <-chan struct{}) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if delay = time.Until(p.nextTime); delay <= 0 {
+		p.nextTime = time.Now().Add(max(delay, -maxBurst) + duration)
+	} else if p.refunded == nil {
+		p.refunded = make(chan struct{})
+	}
+	return delay, p.refunded
+}
+
+// refundCost returns the cost of work that was not done.
+func (p *pacer) refundCost(cost int64, costPerSecond float64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.nextTime = p.nextTime.Add(-convertCost(cost, costPerSecond)); p.refunded != nil {
+		close(p.refunded)
+		p.refunded = nil
+	}
 }
 
 // transferPool runs transfers concurrently, within a rate and a bound on the bytes in flight. One goroutine owns it.
@@ -78,6 +111,10 @@ func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer f
 	p.transfers.Go(func() {
 		defer p.weights.Release(weight)
 		if err := transfer(ctx); err != nil {
+			// A blob without an intact copy must not delay the repair of the others.
+			if blob.IsDamage(err) {
+				p.pacer.refundCost(max(size-p.minCost, 0), p.bytesPerSecond)
+			}
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
 			if p.firstError == nil {

@@ -7,7 +7,6 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
-	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // SelectUnreadableRecords returns the records of which no node confirms a copy. It leaves out those that have changed since page was read.
@@ -35,20 +34,4 @@ func SelectUnreadableRecords(ctx context.Context, objects *object.Service, page 
 		statuses = statuses[len(own):]
 	}
 	return unchanged, nil
-}
-
-// LinkNewCopy makes a verified copy of stored on node from sources, and links it, instead of replaced unless that is nil.
-// After an error the new copy is referenced or an orphan, so nothing is cleaned up here.
-func LinkNewCopy(ctx context.Context, objects *object.Service, stored *blobpb.Blob, sources []*blobpb.Copy,
-	node rpc.NodeID, replaced *blobpb.Copy,
-) (*blobpb.Copy, error) {
-	ticket := objects.Metadata.OpenTicket(stored.Id.Shard)
-	defer ticket.Close()
-	ctx, cancel := withTransferTimeout(ctx, stored.Size)
-	defer cancel()
-	source := &blobpb.Blob{Id: stored.Id, Size: stored.Size, Checksum: stored.Checksum, Copies: sources}
-	if err := objects.Blobs.Replicate(ctx, node, ticket.ID, source); err != nil {
-		return nil, err
-	}
-	return &blobpb.Copy{Node: uint32(node), Id: ticket.ID}, objects.Metadata.ReplaceCopy(ctx, ticket, stored, replaced, node)
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -61,7 +62,11 @@ func (n *Node) startGateway() error {
 		return nil
 	}
 	n.Jobs = service.NewService(n.Objects, n.logger)
-	authenticator := auth.NewAuthenticator(n.Objects)
+	issuer, err := pki.LoadKeyIssuer(n.config.ConfigDirectory)
+	if err != nil {
+		return err
+	}
+	authenticator := auth.NewAuthenticator(n.Objects, issuer)
 	limits := admission.NewController()
 	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, limits, n.logger), s3.NewHandler(authenticator, n.Objects, limits)
 	s3Handler.SetDomains(n.config.HTTPDomains)

@@ -84,6 +84,8 @@ func TestBackupRestoresOneInstantAfterEveryMetadataDiskIsDestroyed(t *testing.T)
 			f.waitForHealth()
 			f.requireObjects(f.West)
 			alice := f.NewClient(client.Config{Endpoints: f.Status.Endpoints[west], AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey})
+			require.ErrorContains(t, alice.CreateBucket(ctx, "alice-runs"), "suspended")
+			f.runAdmin("key", "resume", "--user", "alice")
 			require.NoError(t, alice.CreateBucket(ctx, "alice-runs"))
 			for chain := range chainCount {
 				var keys []string
@@ -213,7 +215,7 @@ func TestRestoreSalvagesLaterWritesByName(t *testing.T) {
 	require.Equal(t, expected["later/nested/large"], f.readSalvagedObjects("lost-found")["later/nested/large"])
 }
 
-func TestRestoreSalvagesObjectsWhoseCopiesHaveAllMoved(t *testing.T) {
+func TestRestoreFindsObjectsWhoseCopiesHaveAllMoved(t *testing.T) {
 	f, ctx := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.Context()
 	directory := t.TempDir()
 	f.runAdmin("backup", directory)
@@ -224,8 +226,6 @@ func TestRestoreSalvagesObjectsWhoseCopiesHaveAllMoved(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, stored.Copies, 2)
 	})
-	content, _, err := f.East.GetObject(ctx, topologyBucket, "object-3")
-	require.NoError(t, err)
 	for _, holder := range stored.Copies {
 		f.runAdmin("node", "drain", holder.Node, "--yes")
 	}
@@ -237,11 +237,33 @@ func TestRestoreSalvagesObjectsWhoseCopiesHaveAllMoved(t *testing.T) {
 			assert.NotContains(t, moved.Copies, holder)
 		}
 	})
-	_, err = f.East.CollectGarbage(ctx)
-	require.NoError(t, err)
+	f.runAdmin("gc")
 	f.destroyMetadata(false)
 	f.runAdmin("restore", directory)
-	require.Equal(t, content, f.readSalvagedObjects("lost-found")[topologyBucket+"/object-3"])
+	f.requireObjects(f.West)
+}
+
+func TestRestoreOfAReplacedBackupFailsIfItListsDeletedObjects(t *testing.T) {
+	f, replaced := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
+	f.runAdmin("backup", replaced)
+	require.NoError(t, f.East.DeleteObject(f.t.Context(), topologyBucket, "object-3"))
+	require.Contains(t, f.runAdmin("status"), "complete; retains 1 deleted objects, 4.0 KiB")
+	f.runAdmin("backup", t.TempDir())
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		summary, err := f.East.CheckCopies(f.t.Context(), false, func(*api.FsckProblem) error { return nil })
+		require.NoError(t, err)
+		assert.EqualValues(t, len(f.getConfirmed())-1, summary.RecordCount)
+	})
+	require.Contains(t, f.runAdmin("release-backup"), "Released backup")
+	require.NotContains(t, f.runAdmin("status"), "retains")
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		f.runAdmin("gc")
+		status, err := f.East.GetClusterStatus(f.t.Context())
+		require.NoError(t, err)
+		assert.EqualValues(t, len(f.getConfirmed())-1, findNode(status, "east-storage-1").CopyCount)
+	})
+	f.destroyMetadata(false)
+	f.requireRefusal("1 of its objects are unreadable", "restore", replaced)
 }
 
 func TestBackupRestoresTwiceAlthoughReplicasHaveMoved(t *testing.T) {

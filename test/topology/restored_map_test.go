@@ -1,13 +1,11 @@
 package topology
 
 import (
-	"errors"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,7 +14,6 @@ import (
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/devcluster"
-	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
@@ -58,16 +55,17 @@ func (f *topologyFixture) listKnownMapPaths() (paths []string) {
 	return paths
 }
 
+const deltaHeaderBytes = 5
+
 // waitForKnownMaps returns once every gateway has saved the current map.
 func (f *topologyFixture) waitForKnownMaps() {
-	const headerBytes = 5
 	version := f.waitForHealth().MapVersion
 	harness.WaitUntil(f.t, func(t *assert.CollectT) {
 		for _, path := range f.listKnownMapPaths() {
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
 			var saved clusterpb.MapDelta
-			require.NoError(t, saved.UnmarshalVT(content[headerBytes:]))
+			require.NoError(t, saved.UnmarshalVT(content[deltaHeaderBytes:]))
 			assert.GreaterOrEqual(t, saved.Version, version)
 			for _, row := range saved.Rows {
 				assert.Empty(t, row.GetAccessKey().GetSealedSecret())
@@ -76,7 +74,8 @@ func (f *topologyFixture) waitForKnownMaps() {
 	})
 }
 
-// restoreAfterKeyRotation returns the errors of a request with a key that was revoked after the backup, and with its successor.
+// restoreAfterKeyRotation returns the errors of a request with a key that was revoked after the backup, and with its successor,
+// once all keys are resumed. Until then the revoked key must fail in any case.
 func (f *topologyFixture) restoreAfterKeyRotation(loseMetadata func()) (revokedErr, successorErr error) {
 	t, ctx, directory := f.t, f.t.Context(), f.t.TempDir()
 	revoked, err := f.East.CreateUser(ctx, api.User{Name: "alice"})
@@ -92,6 +91,8 @@ func (f *topologyFixture) restoreAfterKeyRotation(loseMetadata func()) (revokedE
 	createBucket := func(accessKey, secretKey, name string) error {
 		return f.NewClient(client.Config{Endpoints: f.Status.Endpoints[east], AccessKey: accessKey, SecretKey: secretKey}).CreateBucket(ctx, name)
 	}
+	require.Error(t, createBucket(revoked.AccessKey, revoked.SecretKey, "revoked"))
+	f.runAdmin("key", "resume", "--all")
 	return createBucket(revoked.AccessKey, revoked.SecretKey, "revoked"), createBucket(successor.AccessKey, successor.SecretKey, "successor")
 }
 
@@ -155,20 +156,18 @@ func TestRestoreOfTheControlGroupKeepsLaterBucketsAndVersioning(t *testing.T) {
 	require.Equal(t, "data", string(content))
 }
 
-func TestKnownBugRestoreThroughAnEmptiedGatewayRevivesAKey(t *testing.T) {
-	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
-	revokedErr, _ := f.restoreAfterKeyRotation(func() {
-		require.NoError(t, f.Kill(t.Context(), east, west, witness))
-		for _, path := range f.listKnownMapPaths() {
-			require.NoError(t, os.Remove(path))
-		}
-		f.destroyMetadata(true)
-	})
-	var violation error
-	if revokedErr == nil {
-		violation = errors.New("a revoked key has created a bucket")
+func (f *topologyFixture) destroyMetadataAndKnownMaps() {
+	require.NoError(f.t, f.Kill(f.t.Context(), east, west, witness))
+	for _, path := range f.listKnownMapPaths() {
+		require.NoError(f.t, os.Remove(path))
 	}
-	testenv.ExpectBug(t, "K7", violation)
+	f.destroyMetadata(true)
+}
+
+func TestRestoreSuspendsAKeyWhoseRevocationNoNodeKnows(t *testing.T) {
+	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
+	revokedErr, _ := f.restoreAfterKeyRotation(f.destroyMetadataAndKnownMaps)
+	require.NoError(t, revokedErr, "the administrator has resumed it")
 }
 
 func TestDeleteKeptDeletesSupersededDatabases(t *testing.T) {
@@ -188,22 +187,40 @@ func TestDeleteKeptDeletesSupersededDatabases(t *testing.T) {
 	f.requireObjects(f.West)
 }
 
-func TestRestoreEndsWhenTheBackupLacksItsKey(t *testing.T) {
-	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
-	successor, err := f.East.AddAccessKey(t.Context(), "")
+// The revocation follows the backup, and the gateways forget it.
+func TestRevokedInitialKeyIsRefusedAndAnIssuedKeyRestores(t *testing.T) {
+	f, ctx, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.Context(), t.TempDir()
+	newClient := func(key *api.UserCredentials) *client.Client {
+		return f.NewClient(client.Config{Endpoints: f.Status.Endpoints[east], AccessKey: key.AccessKey, SecretKey: key.SecretKey})
+	}
+	issued := &api.UserCredentials{}
+	require.NoError(t, json.Unmarshal([]byte(f.runAdmin("key", "issue", "--json", "--dir", filepath.Join(f.Options.Directory, "config"))), issued))
+	successor, err := f.East.AddAccessKey(ctx, "")
 	require.NoError(t, err)
-	administrator := f.NewClient(client.Config{Endpoints: f.Status.Endpoints[east], AccessKey: successor.AccessKey, SecretKey: successor.SecretKey})
-	require.NoError(t, administrator.RevokeAccessKey(t.Context(), f.Status.AccessKey))
-	_, err = administrator.BackUpMetadata(t.Context(), directory)
+	f.runAdmin("backup", directory)
+	require.NoError(t, newClient(successor).RevokeAccessKey(ctx, f.Status.AccessKey))
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		content, err := os.ReadFile(filepath.Join(f.GetDataDirectory("east-storage-1"), "topology"))
+		require.NoError(t, err)
+		var saved clusterpb.MapDelta
+		require.NoError(t, saved.UnmarshalVT(content[deltaHeaderBytes:]))
+		assert.True(t, saved.Rows[0].GetSettings().GetIsInitialKeyRevoked())
+	})
+	f.destroyMetadataAndKnownMaps()
+	f.requireRefusal("is revoked or suspended", "restore", directory)
+
+	_, err = newClient(&api.UserCredentials{AccessKey: issued.AccessKey, SecretKey: successor.SecretKey}).GetClusterStatus(ctx)
+	require.ErrorContains(t, err, "SignatureDoesNotMatch")
+	administrator := newClient(issued)
+	_, err = administrator.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true})
 	require.NoError(t, err)
-	f.destroyMetadata(true)
-	process := f.NewCommand(east, harness.Binary, "admin", "restore", directory)
-	var output strings.Builder
-	process.Stderr = &output
-	require.NoError(t, process.Start())
-	defer time.AfterFunc(3*time.Minute, func() { _ = process.Process.Kill() }).Stop()
-	require.NoError(t, process.Wait())
-	require.Contains(t, output.String(), "key that the backup has")
+	suspended, err := administrator.ListSuspendedKeys(ctx)
+	require.NoError(t, err)
+	require.Len(t, suspended, 1)
+	require.NoError(t, administrator.ResumeAccessKeys(ctx, api.KeySelection{AccessKey: successor.AccessKey}))
+	f.requireObjects(newClient(successor))
+	_, err = f.East.ListUsers(ctx)
+	require.ErrorContains(t, err, "InvalidAccessKeyId")
 }
 
 func TestRestoreKeepsALaterStorageNodeThatIsDown(t *testing.T) {

@@ -144,11 +144,7 @@ func (h *handler) listAccessKeys(c *call) (*api.AccessKeyList, error) {
 	d := h.openDirectory(c)
 	user, list := d.resolveSubject(c), &api.AccessKeyList{Keys: []api.AccessKey{}}
 	for _, key := range d.ListAccessKeys(user.GetId()) {
-		described := api.AccessKey{AccessKey: key.Id, User: user.Name}
-		if key.CreatedUnixMs != 0 {
-			described.CreatedAt = time.UnixMilli(key.CreatedUnixMs).UTC()
-		}
-		list.Keys = append(list.Keys, described)
+		list.Keys = append(list.Keys, describeAccessKey(key, user))
 	}
 	return list, d.err
 }

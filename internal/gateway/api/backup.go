@@ -1,7 +1,6 @@
 package api
 
 import (
-	"context"
 	"strconv"
 
 	"github.com/mobula-store/mobula/api"
@@ -19,6 +18,9 @@ func (h *handler) listBackupRoutes() []route {
 		{"POST", backupChunksPath, accessAdministrator, withBody(maxSpecBytes, h.writeRestoreChunk)},
 		{"POST", "admin/restore/backup", accessAdministrator, h.withJobCheck(withBody(maxSpecBytes, h.restoreBackup))},
 		{"POST", "admin/salvage", accessAdministrator, withBody(maxBodyBytes, h.salvagePage)},
+		{"POST", "admin/salvage/finish", accessAdministrator, withoutReply(h.finishSalvage)},
+		{"GET", "admin/keys/suspended", accessAdministrator, withReply(h.listSuspendedKeys)},
+		{"POST", "admin/keys/resume", accessAdministrator, withBody(maxBodyBytes, h.resumeKeys)},
 	}
 }
 
@@ -45,6 +47,8 @@ func (h *handler) releaseBackup(c *call) error {
 func (h *handler) salvagePage(c *call, request *api.SalvageRequest) (*api.SalvageReport, error) {
 	return h.recovery.SalvagePage(c.Context(), c.user.Id, request)
 }
+
+func (h *handler) finishSalvage(c *call) error { return h.recovery.FinishSalvage(c.Context()) }
 
 func (c *call) parseGroup() (uint32, error) {
 	group, err := strconv.ParseUint(c.PathValue("group"), 10, 32)
@@ -73,7 +77,7 @@ func (h *handler) writeRestoreChunk(c *call, chunk *api.RestoreChunk) (*api.Back
 
 func (h *handler) restoreBackup(c *call, request *api.RestoreRequest) (*api.RestorePlan, error) {
 	c.auditBody(api.RestoreRequest{Change: request.Change, Backup: api.Backup{ID: request.Backup.ID, Time: request.Backup.Time}})
-	ctx, cancel := context.WithTimeout(c.Context(), changeTimeout)
+	ctx, cancel := c.beginChange()
 	defer cancel()
 	return h.administrator.RestoreBackup(ctx, request)
 }

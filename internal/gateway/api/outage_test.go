@@ -12,19 +12,9 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-func TestGrantIsDowngradedButNotAddedWhileASiteIsLost(t *testing.T) { checkDowngradeWithoutASite(t) }
-
-func TestKnownBugRepeatedDowngradeNeedsBothSites(t *testing.T) {
-	repeatDowngrade := checkDowngradeWithoutASite(t)
-	err := repeatDowngrade()
-	testenv.ExpectBug(t, "N283", err)
-	require.ErrorContains(t, err, "ServiceUnavailable")
-}
-
-func checkDowngradeWithoutASite(t *testing.T) (repeatDowngrade func() error) {
+func TestGrantIsDowngradedButNotAddedWhileASiteIsLost(t *testing.T) {
 	c := nodetest.New(t, nodetest.Options{})
 	member, userID := c.GetGateway(clustertest.East).Member, c.CreateUser("alice").UserId
 	bucket, err := member.CreateBucket(t.Context(), "runs", cluster.AdministratorID)
@@ -45,5 +35,6 @@ func checkDowngradeWithoutASite(t *testing.T) (repeatDowngrade func() error) {
 	current := member.GetMap()
 	require.True(t, current.IsAllowed(current.GetUser(userID), bucket, "a/", cluster.PermissionRead))
 	require.False(t, current.IsAllowed(current.GetUser(userID), bucket, "a/", cluster.PermissionWrite))
-	return func() error { return putGrant("a/", api.PermissionRead) }
+	require.NoError(t, putGrant("a/", api.PermissionRead), "a repeated downgrade")
+	require.ErrorContains(t, putGrant("b/", api.PermissionRead), "ServiceUnavailable")
 }

@@ -12,10 +12,7 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
-	"github.com/mobula-store/mobula/internal/object"
-	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // Error is a rejected request, with its S3 error code and HTTP status.
@@ -53,44 +50,6 @@ type Authenticator struct {
 	findAccount func(ctx context.Context, accessKeyID string) (user *clusterpb.User, secret string, err error)
 	getTime     func() time.Time
 	signingKeys signingKeyCache
-}
-
-// NewAuthenticator returns an Authenticator that refreshes the cluster map before it rejects an unknown access key.
-func NewAuthenticator(objects *object.Service) *Authenticator {
-	return &Authenticator{
-		getTime: time.Now,
-		findAccount: func(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {
-			current := objects.Member.GetMap()
-			if current.GetAccessKey(accessKeyID) == nil {
-				var err error
-				if current, err = objects.RefreshMap(ctx); err != nil {
-					return nil, "", fmt.Errorf("look up access key %q: %w", accessKeyID, err)
-				}
-			}
-			key := current.GetAccessKey(accessKeyID)
-			if key == nil {
-				return nil, "", nil
-			}
-			secret, err := objects.Member.OpenSecret(key)
-			return current.GetUser(key.UserId), secret, err
-		},
-	}
-}
-
-// NewInitialAuthenticator returns an Authenticator that knows the first administrator, and the keys that remaining still finds.
-func NewInitialAuthenticator(credentials *cluster.Credentials, remaining *Authenticator) *Authenticator {
-	return &Authenticator{
-		getTime: time.Now,
-		findAccount: func(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {
-			if accessKeyID != credentials.AccessKey {
-				if user, secret, err := remaining.findAccount(ctx, accessKeyID); err == nil && user != nil {
-					return user, secret, nil
-				}
-				return nil, "", rpc.Errorf(rpc.NotReady, "the cluster map was lost; run 'mobula admin restore' with the key in %s", cluster.AdministratorFileName)
-			}
-			return cluster.NewInitialAdministrator(), credentials.SecretKey, nil
-		},
-	}
 }
 
 func (a *Authenticator) requireAccount(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {

@@ -29,6 +29,7 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/gateway/s3"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/pki"
 )
 
 const minPartSize = 5 << 20
@@ -82,7 +83,7 @@ func (f *fixture) newClient(endpoint string, configure ...func(*awss3.Options)) 
 // startTLSGateway serves the east gateway's objects over TLS, where the SDK sends checksums in trailers.
 func (f *fixture) startTLSGateway(domains ...string) string {
 	objects := f.GetGateway(clustertest.East).Objects
-	handler := s3.NewHandler(auth.NewAuthenticator(objects), objects, admission.NewController())
+	handler := s3.NewHandler(auth.NewAuthenticator(objects, &pki.KeyIssuer{}), objects, admission.NewController())
 	handler.SetDomains(domains)
 	server := httptest.NewTLSServer(handler)
 	f.t.Cleanup(server.Close)

@@ -26,6 +26,7 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/pki"
 )
 
 const versionIDHeader = "X-Amz-Version-Id"
@@ -61,7 +62,7 @@ func TestSlowCopyAndCompletionNameTheirVersion(t *testing.T) {
 	f := newFixture(t, nodetest.New(t, nodetest.Options{ShardCount: 1, RoundTrip: 100 * time.Millisecond}))
 	f.setVersioning(types.BucketVersioningStatusEnabled)
 	objects := f.GetGateway(clustertest.East).Objects
-	handler := s3.NewHandler(auth.NewAuthenticator(objects), objects, admission.NewController())
+	handler := s3.NewHandler(auth.NewAuthenticator(objects, &pki.KeyIssuer{}), objects, admission.NewController())
 	handler.SetKeepAliveDelay(time.Millisecond)
 	server := httptest.NewServer(handler)
 	defer server.Close()

@@ -205,7 +205,7 @@ func (c *shardChecker) relinkBlob(ctx context.Context, stored *blobpb.Blob, sour
 		if index := slices.IndexFunc(stored.Copies, func(named *blobpb.Copy) bool { return rpc.NodeID(named.Node) == target }); index >= 0 {
 			replaced = stored.Copies[index]
 		}
-		_, err = maintenance.LinkNewCopy(ctx, c.objects, stored, sources, target, replaced)
+		_, err = maintenance.CopyToNode(ctx, c.objects, stored, maintenance.NewCopy{Node: target, Sources: sources, Replaced: replaced})
 		if rpc.GetCode(err) != rpc.NoSpace {
 			return err
 		}

@@ -186,7 +186,18 @@ func (s *Service) CollectGarbage(ctx context.Context, deleteKept bool) (*api.Col
 			return nil, err
 		}
 	}
-	return maintenance.Collect(ctx, s.objects, deleteKept)
+	report, err := maintenance.Collect(ctx, s.objects, deleteKept)
+	if err == nil && deleteKept && len(report.SkippedNodes) == 0 {
+		err = s.FinishSalvage(ctx)
+	}
+	return report, err
+}
+
+// FinishSalvage declares that the kept copies of all storage nodes have been salvaged.
+func (s *Service) FinishSalvage(ctx context.Context) error {
+	ctx, cancel := object.WithStepTimeout(ctx)
+	defer cancel()
+	return s.member.SetSalvagePending(ctx, false)
 }
 
 func (s *Service) waitForCheck(ctx context.Context) error {

@@ -64,7 +64,10 @@ func (s *Service) readStatus(ctx context.Context) (*api.RecoveryStatus, error) {
 	if err != nil {
 		return nil, err
 	}
-	status := &api.RecoveryStatus{Backups: []api.BackupStatus{}}
+	clusterMap := s.member.GetMap()
+	status := &api.RecoveryStatus{
+		Backups: []api.BackupStatus{}, SalvagePending: clusterMap.IsSalvagePending(), SuspendedKeyCount: len(clusterMap.ListSuspendedKeys()),
+	}
 	for _, total := range sumBackups(states) {
 		status.Backups = append(status.Backups, api.BackupStatus{
 			ID: topology.FormatBackupID(total.Id), Time: time.UnixMilli(total.UnixMs).UTC(), State: total.getState(len(states)),

@@ -21,8 +21,7 @@ type Administrator struct {
 	objects *object.Service
 	member  *cluster.Member
 	// copyScan is shared by the calls of GetStatus.
-	copyScan      atomic.Pointer[copyScan]
-	backupKeyScan cluster.BackupKeyScan
+	copyScan atomic.Pointer[copyScan]
 }
 
 // NewAdministrator returns the Administrator of a gateway.

@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -114,11 +113,6 @@ func (a *Administrator) WriteRestoreChunk(ctx context.Context, backupID string, 
 		return err
 	}
 	request := &consensuspb.RestoreChunk{Group: group, BackupId: id, Number: chunk.Number, Data: chunk.Data, Last: chunk.Last}
-	if group == uint32(cluster.ControlGroup) {
-		if err := a.member.CheckBackupKeys(&a.backupKeyScan, request); err != nil {
-			return err
-		}
-	}
 	_, err = consensus.RestoreChunkMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(chunk.Node), request)
 	return err
 }

@@ -2,7 +2,6 @@ package topology
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,43 +14,31 @@ import (
 
 const keptCopiesTimeout = 3 * time.Second
 
-// mayHaveOnlyKeptCopies reports whether site has confirmed writes alone, and a recovery may have undone some of them.
-func (v view) mayHaveOnlyKeptCopies(site string) bool {
-	return v.GetLastJoiningSite() != "" && v.GetLastJoiningSite() != site && v.sumShardGenerations() > 0
-}
-
-// describeKeptCopies adds a risk to plan if a storage node of site has a copy that awaits salvage. A lost site must stay removable,
-// so a failed check counts only for a live node of a site that answers this gateway, and only if no other site may have those bytes.
+// describeKeptCopies adds a risk to plan if site has, or may have, copies that await salvage. A lost site must stay removable,
+// so a pending salvage counts only if site has confirmed writes alone. Otherwise the other site has those copies too.
 func (a *Administrator) describeKeptCopies(ctx context.Context, plan *api.ChangePlan, request *api.ChangeRequest, v view, site string) {
-	requiresResult := v.mayHaveOnlyKeptCopies(site) && slices.ContainsFunc(v.ListNodes(clusterpb.Role_ROLE_METADATA), func(node *clusterpb.Node) bool {
-		return node.Site == site && v.isHealthy(rpc.NodeID(node.Id))
-	})
-	timeout := keptCopiesTimeout
-	if requiresResult {
-		timeout = holderCheckTimeout
+	const advice = "run 'mobula admin salvage' and then 'mobula admin gc --delete-kept'"
+	if v.IsSalvagePending() && v.GetLastJoiningSite() != "" && v.GetLastJoiningSite() != site {
+		addDataLossRisk(plan, request, "site %q has confirmed writes alone, and may have the only copies of those that a recovery has undone; %s", site, advice)
+		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, keptCopiesTimeout)
 	defer cancel()
 	isLive := func(node *clusterpb.Node) bool {
 		return node.Site == site && !isRemoved(node) && a.member.IsStoreLive(rpc.NodeID(node.Id))
 	}
-	var isFound, hasFailed atomic.Bool
+	var isFound atomic.Bool
 	var checks sync.WaitGroup
 	for _, node := range listStorageNodes(v.Map, isLive) {
 		checks.Go(func() {
-			if hasKept, err := maintenance.HasKeptCopies(ctx, a.objects, node); hasKept {
+			if hasKept, _ := maintenance.HasKeptCopies(ctx, a.objects, node); hasKept {
 				isFound.Store(true)
 				cancel()
-			} else if err != nil && a.member.IsStoreLive(node) {
-				hasFailed.Store(true)
 			}
 		})
 	}
 	checks.Wait()
-	const description = "copies that no record references, which may be the only ones of writes that the metadata has lost"
 	if isFound.Load() {
-		addDataLossRisk(plan, request, "site %q keeps %s; run 'mobula admin salvage' and then 'mobula admin gc --delete-kept'", site, description)
-	} else if requiresResult && hasFailed.Load() {
-		addDataLossRisk(plan, request, "site %q could not be checked within %v for %s; none is at risk once 'mobula admin salvage' has succeeded; repeat the removal", site, timeout, description)
+		addDataLossRisk(plan, request, "site %q keeps copies that no record references, which may be the only ones of writes that the metadata has lost; %s", site, advice)
 	}
 }

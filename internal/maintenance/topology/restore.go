@@ -12,6 +12,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -25,6 +26,9 @@ const (
 	settlingTimeout  = 10 * time.Second
 	settlingInterval = 200 * time.Millisecond
 )
+
+const suspensionWarning = "every access key but this request's is suspended, because revocations of keys, grants and memberships may be undone; " +
+	"repeat those, and run 'mobula admin key resume --all'"
 
 // listReplicas returns the replicas of group that answered.
 func (v view) listReplicas(group consensus.GroupID) (replicas []survivor) {
@@ -192,7 +196,10 @@ func (a *Administrator) planRestore(ctx context.Context, request *api.ChangeRequ
 		}
 	}
 	if len(r.uploads) > 0 && r.uploads[0].Group == uint32(cluster.ControlGroup) && a.member.CollectKnownMap(ctx).GetVersion() == 0 {
-		appendFormatted(&plan.Warnings, "no running gateway has a copy of the cluster map, so keys and grants that were revoked after the backup return, and lifecycle rules are disabled; start a gateway that has kept its data directory")
+		appendFormatted(&plan.Warnings, "no running gateway has a copy of the cluster map, so keys and grants that were revoked after the backup are listed again, and lifecycle rules are disabled; start a gateway that has kept its data directory")
+	}
+	if slices.Contains(r.groups, cluster.ControlGroup) {
+		plan.Warnings = append(plan.Warnings, suspensionWarning)
 	}
 	if len(undecided) > 0 && !isRollback {
 		appendFormatted(&plan.Warnings, "these groups have no leader and are not known to have lost metadata, so they stay as they are: %s", formatNames(undecided))
@@ -238,10 +245,13 @@ func (v view) chooseUploadTarget(group consensus.GroupID, fallback rpc.NodeID) r
 }
 
 // buildInstallRequest takes a backup whose ID is valid. A shard's amendment is the argument of shard.PrepareBackup.
-func buildInstallRequest(backup *api.Backup, group consensus.GroupID, mapAmendment []byte) (*consensuspb.InstallRequest, error) {
+func buildInstallRequest(backup *api.Backup, group consensus.GroupID, mapAmendment *clusterpb.BackupAmendment) (*consensuspb.InstallRequest, error) {
 	id, err := ParseBackupID(backup.ID)
-	request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: id, Amendment: mapAmendment}
-	if err != nil || group == cluster.ControlGroup {
+	request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: id}
+	if err != nil {
+		return nil, err
+	} else if group == cluster.ControlGroup {
+		request.Amendment, err = mapAmendment.MarshalVT()
 		return request, err
 	}
 	saved := &metadatapb.Backup{}
@@ -269,11 +279,28 @@ func (a *Administrator) endJobsOfOtherShards(ctx context.Context, r *restoration
 	}
 }
 
+func (a *Administrator) buildRestoreAmendment(ctx context.Context, r *restoration) (*clusterpb.BackupAmendment, error) {
+	amendment, err := a.member.NewAmendment(ctx)
+	if err != nil {
+		return nil, err
+	}
+	amendment.Known, amendment.NeedsSalvage = r.MergeKnownRows(a.member.CollectKnownMap(ctx)), true
+	amendment.KeepsLaterBuckets = len(r.uploads) < len(r.ListGroups())
+	return amendment, nil
+}
+
 // restoreGroups takes a nil backup if there is none.
 func (a *Administrator) restoreGroups(ctx context.Context, r *restoration, backup *api.Backup) error {
-	amendment, err := r.EncodeBackupAmendment(a.member.CollectKnownMap(ctx), len(r.uploads) < len(r.ListGroups()))
+	amendment, err := a.buildRestoreAmendment(ctx, r)
 	if err != nil {
 		return err
+	}
+	if !slices.Contains(r.groups, cluster.ControlGroup) && r.findLeader(cluster.ControlGroup) != nil {
+		stepCtx, cancel := object.WithStepTimeout(ctx)
+		defer cancel()
+		if err := a.member.SetSalvagePending(stepCtx, true); err != nil {
+			return err
+		}
 	}
 	amendmentCommand, err := cluster.EncodeAmendmentCommand(amendment)
 	if err != nil {

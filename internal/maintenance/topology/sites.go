@@ -138,7 +138,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	if request.Force {
 		v.describePromotions(plan, request, leaderless, survivingSite)
 		if slices.Contains(leaderless, cluster.ControlGroup) {
-			appendFormatted(&plan.Warnings, "revocations of keys, grants and memberships that site %q has not received are undone; repeat those since it last had a quorum", survivingSite)
+			plan.Warnings = append(plan.Warnings, suspensionWarning)
 		}
 		if len(leaderless) > 0 && !a.member.IsSiteReachable(site) && !a.member.IsSiteReachable(v.GetWitnessSite()) {
 			appendFormatted(&plan.Warnings, "if site %q is only cut off, it serves stale reads, and if it removes %q too, the sites diverge and cannot be merged", site, survivingSite)
@@ -183,6 +183,11 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 		change.Forced, change.IsRemovalTemporary = request.Force, request.Temporary
 		if err := a.changeAndFence(ctx, func(ctx context.Context) error { return a.member.ChangeTopology(ctx, change) }); err != nil {
 			return err
+		}
+		if len(leaderless) > 0 && request.AcceptDataLoss {
+			if err := a.member.SetSalvagePending(ctx, true); err != nil {
+				return err
+			}
 		}
 		if !a.waitForVoterRemoval(ctx, site) {
 			appendFormatted(&plan.Warnings, "some Raft groups may still have voters in site %q; stop no metadata node while 'mobula admin status' shows replicas there", site)
@@ -233,12 +238,23 @@ func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.Chang
 	}
 	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
+	amendment, err := a.member.NewAmendment(ctx)
+	if err != nil {
+		return err
+	}
+	suspension, err := cluster.EncodeAmendmentCommand(amendment)
+	if err != nil {
+		return err
+	}
 	var promotions errgroup.Group
 	for _, group := range groups {
 		promotions.Go(func() error {
 			chosen, err := v.planPromotion(group, survivingSite)
 			if err != nil {
 				return rpc.Errorf(rpc.NotReady, "%s cannot be recovered: %w", formatGroup(group), err)
+			}
+			if group == cluster.ControlGroup {
+				return a.member.PromoteReplica(ctx, chosen.node, group, chosen.highestTerm, suspension)
 			}
 			return a.member.PromoteReplica(ctx, chosen.node, group, chosen.highestTerm)
 		})

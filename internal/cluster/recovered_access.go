@@ -1,0 +1,174 @@
+package cluster
+
+// A recovery of the control group may undo revocations that no running node has seen. So it suspends every access key
+// in the entry that recovers the group, except the key of the administrator who runs it.
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+type operatorKey struct{}
+
+// WithOperator names the access key that has signed the request for a recovery.
+func WithOperator(ctx context.Context, accessKeyID string) context.Context {
+	return context.WithValue(ctx, operatorKey{}, accessKeyID)
+}
+
+// NewAmendment returns the amendment that suspends all keys but that of WithOperator. That key is sealed under the present secrets.key.
+func (m *Member) NewAmendment(ctx context.Context) (*clusterpb.BackupAmendment, error) {
+	id, _ := ctx.Value(operatorKey{}).(string)
+	amendment, current := &clusterpb.BackupAmendment{SuspendsKeys: true}, m.GetMap()
+	if initial := m.config.Administrator; initial != nil && initial.AccessKey == id {
+		sealed, err := m.keyring.SealSecret(id, initial.SecretKey)
+		key := &clusterpb.AccessKey{Id: id, UserId: AdministratorID, SealedSecret: sealed}
+		amendment.Operator = &clusterpb.CreateUser{User: NewInitialAdministrator(), AccessKey: key}
+		return amendment, err
+	}
+	if key := current.accessKeys[id]; key != nil {
+		amendment.Operator = &clusterpb.CreateUser{User: current.users[key.UserId], AccessKey: key}
+	}
+	return amendment, nil
+}
+
+// isInitialKey reports whether `mobula init` has generated key.
+func isInitialKey(key *clusterpb.AccessKey) bool {
+	return key.CreatedUnixMs == 0 && key.UserId == AdministratorID
+}
+
+// listSuspensions returns the rows that suspend the keys of saved, and add the operator's if saved lacks it.
+func listSuspensions(saved *Map, operator *clusterpb.CreateUser) (rows []*clusterpb.Row) {
+	for _, key := range saved.accessKeys {
+		if key.Id != operator.GetAccessKey().GetId() {
+			key = proto.CloneOf(key)
+			key.IsSuspended = true
+			rows = append(rows, newAccessKeyRow(key))
+		}
+	}
+	if operator == nil || isInitialKey(operator.AccessKey) && saved.settings.GetIsInitialKeyRevoked() {
+		return rows
+	}
+	if user := proto.CloneOf(operator.User); saved.users[user.Id] == nil {
+		if saved.FindUser(user.Name) != nil {
+			user.Name = fmt.Sprint(user.Name, "-", user.Id)
+		}
+		rows = append(rows, newUserRow(user))
+	}
+	return append(rows, newAccessKeyRow(operator.AccessKey))
+}
+
+// amendAccess keeps the version of the map.
+func (s *stateMachine) amendAccess(batch *pebble.Batch, amendment *clusterpb.BackupAmendment) error {
+	if !amendment.SuspendsKeys {
+		return nil
+	}
+	known, settings := new(Map).applyRows(0, amendment.Known.GetRows()), proto.CloneOf(s.working.settings)
+	settings.IsSalvagePending = settings.IsSalvagePending || amendment.NeedsSalvage
+	settings.IsInitialKeyRevoked = settings.IsInitialKeyRevoked || known.settings.GetIsInitialKeyRevoked()
+	rows := []*clusterpb.Row{newSettingsRow(settings)}
+	for _, key := range s.working.ListAccessKeys(AdministratorID) {
+		if settings.IsInitialKeyRevoked && isInitialKey(key) {
+			rows = append(rows, markDeleted(newAccessKeyRow(&clusterpb.AccessKey{Id: key.Id})))
+		}
+	}
+	if err := s.writeRows(batch, s.working.version, rows); err != nil {
+		return err
+	}
+	return s.writeRows(batch, s.working.version, listSuspensions(s.working, amendment.Operator))
+}
+
+// recordInitialKeyRevocation follows a command that may have deleted the initial key, and the first one of format version 4.
+func (s *stateMachine) recordInitialKeyRevocation(batch *pebble.Batch) error {
+	if s.working.settings.GetIsInitialKeyRevoked() || slices.ContainsFunc(s.working.ListAccessKeys(AdministratorID), isInitialKey) {
+		return nil
+	}
+	settings := proto.CloneOf(s.working.settings)
+	settings.IsInitialKeyRevoked = true
+	return s.writeRows(batch, s.working.version, []*clusterpb.Row{newSettingsRow(settings)})
+}
+
+func isKeyDeletion(row *clusterpb.Row) bool { return row.Deleted && row.GetAccessKey() != nil }
+
+// CheckRecoveryKey fails for a key whose revocation or suspension is known, although the cached map may lack it.
+// It is for a gateway that cannot read the current map. known is GetKnownMap or CollectKnownMap.
+func (m *Member) CheckRecoveryKey(known *Map, id string) error {
+	initial, cached := m.config.Administrator, m.GetMap().accessKeys[id]
+	isInitial := initial != nil && initial.AccessKey == id || cached != nil && isInitialKey(cached)
+	if !isInitial && cached == nil {
+		return nil // The caller has no secret for it.
+	}
+	isRefused := known.version > 0 && (known.accessKeys[id] == nil || known.accessKeys[id].IsSuspended)
+	if isRefused || isInitial && m.GetTopology().settings.GetIsInitialKeyRevoked() {
+		return rpc.Errorf(rpc.Denied, "access key %q is revoked or suspended; run the recovery with a key from 'mobula admin key issue'", id)
+	}
+	return nil
+}
+
+// GetFirstAdministrator returns the administrator with the lowest ID, or the initial one if the map is lost.
+func (m *Map) GetFirstAdministrator() *clusterpb.User {
+	if user := m.users[AdministratorID]; user != nil {
+		return user
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.users)) {
+		if m.users[id].Administrator {
+			return m.users[id]
+		}
+	}
+	return NewInitialAdministrator()
+}
+
+// ListSuspendedKeys returns the keys in order of ID.
+func (m *Map) ListSuspendedKeys() (keys []*clusterpb.AccessKey) {
+	for _, key := range m.accessKeys {
+		if key.IsSuspended {
+			keys = append(keys, key)
+		}
+	}
+	slices.SortFunc(keys, func(a, b *clusterpb.AccessKey) int { return cmp.Compare(a.Id, b.Id) })
+	return keys
+}
+
+func resumeKeys(m *Map, selection *clusterpb.KeySelection) (rows []*clusterpb.Row, err error) {
+	if selection.KeyId != "" && m.accessKeys[selection.KeyId] == nil {
+		return nil, rpc.Errorf(rpc.Absent, "access key %.80q does not exist", selection.KeyId)
+	}
+	for _, key := range m.ListSuspendedKeys() {
+		if cmp.Or(selection.KeyId, key.Id) == key.Id && cmp.Or(selection.UserId, key.UserId) == key.UserId {
+			key = proto.CloneOf(key)
+			key.IsSuspended = false
+			rows = append(rows, newAccessKeyRow(key))
+		}
+	}
+	return rows, nil
+}
+
+// ResumeKeys ends the suspension of the selected keys.
+func (m *Member) ResumeKeys(ctx context.Context, selection *clusterpb.KeySelection) error {
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_ResumeKeys{ResumeKeys: selection}})
+}
+
+// IsSalvagePending reports whether a recovery may have undone confirmed writes, and no salvage has ended since.
+func (m *Map) IsSalvagePending() bool { return m.settings.GetIsSalvagePending() }
+
+func setSalvagePending(m *Map, isPending bool) []*clusterpb.Row {
+	if m.IsSalvagePending() == isPending {
+		return nil
+	}
+	settings := proto.CloneOf(m.settings)
+	settings.IsSalvagePending = isPending
+	return []*clusterpb.Row{newSettingsRow(settings)}
+}
+
+// SetSalvagePending needs a majority only.
+func (m *Member) SetSalvagePending(ctx context.Context, isPending bool) error {
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetSalvagePending{SetSalvagePending: isPending}})
+}
