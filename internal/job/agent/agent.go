@@ -176,12 +176,11 @@ func (a *Agent) startAttempts() {
 // runAttempts also runs each attempt that the last one's end admits. A new goroutine would wake another thread, and grow its stack again.
 func (a *Agent) runAttempts(t *attempt) {
 	for t != nil {
-		run := a.runAttempt
-		if t.job.shell != nil {
-			run = a.runShell
+		if a.runBatch(t); t.job.shell != nil {
+			t = a.finishAttempt(t, a.runShell(t))
+		} else {
+			t = a.runAttempt(t)
 		}
-		a.runBatch(t)
-		t = a.finishAttempt(t, run(t))
 	}
 }
 

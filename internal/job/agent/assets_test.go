@@ -26,21 +26,25 @@ func TestResultWaitsForALaterVerificationOfItsAssets(t *testing.T) {
 		require.NoError(t, os.WriteFile(file.Path, []byte("GATTACA"), 0))
 		j.assetFiles, j.assetEntries = []sandbox.File{file}, []*assetEntry{entry}
 		startAttempt := func() *attempt { return &attempt{job: j, ctx: j.ctx, charge: a.allocator.acquire(j)} }
-		require.NoError(t, a.holdResult(startAttempt()))
+		ended := make(chan error, 2)
+		holdResult := func(held *attempt) { a.holdResult(held, func(err error) { ended <- err }) }
+		holdResult(startAttempt())
+		require.NoError(t, <-ended)
 
 		// The first result waits without its slot, while another task runs.
 		synctest.Wait()
 		j.verifier.pauseEnd = time.Now().Add(time.Hour)
-		first, second, ended := startAttempt(), startAttempt(), make(chan error, 1)
+		first, second := startAttempt(), startAttempt()
 		require.NoError(t, os.WriteFile(file.Path, []byte("CATTACA"), 0))
-		go func() { ended <- a.holdResult(first) }()
+		holdResult(first)
 		synctest.Wait()
 		require.Empty(t, ended)
 		require.Equal(t, 1, j.runningCount)
 
 		// The last task ends the pause.
 		start := time.Now()
-		require.Error(t, a.holdResult(second))
+		holdResult(second)
+		require.Error(t, <-ended)
 		require.Error(t, <-ended)
 		require.Zero(t, time.Since(start))
 		synctest.Wait()

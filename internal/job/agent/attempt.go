@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -25,10 +26,24 @@ type replacementError struct{ task *jobpb.Task }
 
 func (replacementError) Error() string { return "the task must be placed again" }
 
-// runAttempt runs an admitted attempt and stores its output.
-func (a *Agent) runAttempt(t *attempt) *jobpb.Outcome {
+// runAttempt runs an admitted attempt and stores its output. It returns an attempt for the caller to run, or nil.
+func (a *Agent) runAttempt(t *attempt) (next *attempt) {
 	t.output = taskOutput{objects: a.config.Objects, attempt: t}
 	outcome, err := a.produceOutcome(t)
+	if err != nil || outcome.IsReused || !t.job.hasSharedFiles() {
+		return a.finishAttempt(t, a.concludeAttempt(t, outcome, err))
+	}
+	a.group.Add(1)
+	return a.holdResult(t, func(err error) {
+		defer a.group.Done()
+		if next := a.finishAttempt(t, a.concludeAttempt(t, outcome, cmp.Or(err, t.ctx.Err()))); next != nil {
+			a.group.Go(func() { a.runAttempts(next) })
+		}
+	})
+}
+
+// concludeAttempt returns outcome, or the one that reports err, and releases what that does not need.
+func (a *Agent) concludeAttempt(t *attempt, outcome *jobpb.Outcome, err error) *jobpb.Outcome {
 	if len(t.stagedFiles) > 0 && (err != nil || !outcome.HasFiles) {
 		a.discardStagedFiles(t)
 	}
@@ -78,11 +93,6 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 		t.output.close()
 	} else if err := a.storeOutput(t, &output); err != nil {
 		return nil, err
-	}
-	if !result.IsReused {
-		if err := a.holdResult(t); err != nil {
-			return nil, err
-		}
 	}
 	return jobresult.NewOutcome(t.job.plan, &t.task, result, &output)
 }

@@ -34,14 +34,8 @@ func (a *Agent) produceInitOutcome(t *attempt) (*jobpb.Outcome, error) {
 	}
 	if t.markFinished(); result.Failure != nil {
 		t.job.trees.reportFailure()
-	}
-	if err := a.holdResult(t); err != nil {
+	} else if result.Archive, result.Failure, err = a.stageInitArchive(t, archive); err != nil {
 		return nil, err
-	}
-	if result.Failure == nil {
-		if result.Archive, result.Failure, err = a.stageInitArchive(t, archive); err != nil {
-			return nil, err
-		}
 	}
 	return &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, Init: result}, nil
 }

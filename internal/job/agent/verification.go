@@ -22,6 +22,8 @@ const (
 type verification struct {
 	done chan struct{}
 	err  error
+	// callbacks receive err.
+	callbacks []func(error)
 }
 
 // verifier is the state of one job's verifications. The agent's mutex guards it.
@@ -40,21 +42,20 @@ func (j *jobState) hasSharedFiles() bool {
 	return len(j.plan.Assets) > 0 || j.plan.Init != "" || jobplan.GetImage(j.plan).GetDigest() != ""
 }
 
-// holdResult frees the attempt's share of the node, and fails unless the shared files are intact afterwards.
-func (a *Agent) holdResult(t *attempt) error {
-	j := t.job
-	if !j.hasSharedFiles() {
-		return nil
-	}
+// holdResult frees the attempt's share of the node, and passes finish the result of a later verification. It returns an
+// attempt for the caller to run, or nil: a goroutine that waited for each result made a job of short tasks a fifth slower.
+func (a *Agent) holdResult(t *attempt, finish func(error)) (next *attempt) {
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.releaseAttempt(t)
+	next = a.admitAttempt()
 	a.startAttempts()
-	next := a.joinVerification(j, j.runningCount == 0)
-	a.mutex.Unlock()
-	return next.wait(t.ctx)
+	joined := a.joinVerification(t.job, t.job.runningCount == 0)
+	joined.callbacks = append(joined.callbacks, finish)
+	return next
 }
 
-// awaitVerification is holdResult for a caller that keeps its slot, and so skips the pause.
+// awaitVerification fails unless the shared files are intact after the call began. Its caller keeps its slot, so it skips the pause.
 func (a *Agent) awaitVerification(ctx context.Context, j *jobState) error {
 	if !j.hasSharedFiles() {
 		return nil
@@ -107,10 +108,14 @@ func (a *Agent) runVerifications(j *jobState) {
 
 		start := time.Now()
 		current.err = a.verifySharedFiles(j)
+		duration := time.Since(start)
 		close(current.done)
+		for _, callback := range current.callbacks {
+			callback(current.err)
+		}
 
 		a.mutex.Lock()
-		v.pauseEnd = time.Now().Add(verificationPauseFactor * time.Since(start))
+		v.pauseEnd = time.Now().Add(verificationPauseFactor * duration)
 		isRunning = v.next != nil
 		v.isRunning = isRunning
 		a.mutex.Unlock()
