@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
@@ -43,6 +44,8 @@ type execution struct {
 	fileSize int64
 	// fileChecksums has the checksum that each of files had at the end of its command.
 	fileChecksums []uint64
+	// inputReads is the Report.InputReads of the first command.
+	inputReads []inputcheck.Range
 	// stdout counts what the task prints.
 	stdout        countingWriter
 	leftWorkFiles bool
@@ -194,7 +197,9 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 		return e.runFileReducer(output)
 	}
 	if task.Stage > 0 {
-		return e.runCommands(sandbox.Task{Stdin: e.startReduceInput()}, output)
+		var reducer sandbox.Task
+		reducer.Stdin, reducer.StdinCheck = e.startReduceInput()
+		return e.runCommands(reducer, output)
 	}
 	if jobplan.IsPassThrough(e.plan, 0) {
 		// The reducer reads the input in place. This task only establishes that a copy is readable.
@@ -248,14 +253,28 @@ func copyFile(file sandbox.File, output io.Writer) error {
 }
 
 // startReduceInput streams the task's partition of the previous stage's committed outputs.
-func (e *execution) startReduceInput() io.Reader {
+func (e *execution) startReduceInput() (io.Reader, *inputcheck.Stream) {
 	task := &e.attempt.task
 	selection := shuffle.StageRange{Plan: e.plan, Stage: task.Stage - 1, Partition: task.Reducer, RowCount: task.UpstreamCount}
+	// A partition of several has lines, not files.
+	if jobplan.GetPartitionCount(e.plan, selection.Stage) == 1 && e.agent.config.Simulator == nil {
+		selection.Check = e.newStdinCheck()
+	}
 	reader, writer := io.Pipe()
 	e.startPipedInput(reader, writer, func(ctx context.Context) error {
 		return shuffle.CopyStageOutputs(ctx, e.agent.config.Objects, selection, writer)
 	})
-	return meteredReader{reader, &e.stdout.stalls}
+	return meteredReader{reader, &e.stdout.stalls}, selection.Check
+}
+
+// newStdinCheck returns nil if the job allows damaged inputs.
+func (e *execution) newStdinCheck() *inputcheck.Stream {
+	if e.plan.AllowDamagedInputs {
+		return nil
+	}
+	check := inputcheck.NewStream(e.attempt.ctx)
+	e.cleanups = append(e.cleanups, check.Close)
+	return check
 }
 
 // startPipedInput runs produce, which writes to a pipe, and closes both ends. An error aborts the attempt, unless the command has ended.
@@ -318,7 +337,9 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			next.FileDirectory = e.agent.config.Directory
 		}
 		taskError, err := j.commands.runTask(e, box, next)
-		e.addReport(&report)
+		if e.addReport(&report); index == 0 {
+			e.inputReads = report.InputReads
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -332,7 +353,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			if err := errors.Join(intermediate.finish(0o444), e.recordFileChecksums()); err != nil {
 				return nil, err
 			}
-			next.Input, next.Stdin, next.InputTree = new(intermediate.getFile(inputName)), nil, nil
+			next.Input, next.Stdin, next.StdinCheck, next.InputTree = new(intermediate.getFile(inputName)), nil, nil, nil
 		}
 	}
 	return nil, nil

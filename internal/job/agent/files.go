@@ -204,7 +204,7 @@ func (e *execution) runFileReducer(output io.Writer) (*jobpb.Failure, error) {
 		return nil, err
 	}
 	if !jobplan.IsPassThrough(e.plan, e.attempt.task.Stage-1) {
-		task.Stdin = e.startReduceInput()
+		task.Stdin, task.StdinCheck = e.startReduceInput()
 	}
 	return e.runCommands(task, output)
 }

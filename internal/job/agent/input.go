@@ -13,6 +13,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
@@ -89,7 +90,10 @@ func (e *execution) openPinnedContent(pinned *metadatapb.PinnedObject) (sandbox.
 	}
 	e.cleanups = append(e.cleanups, func() { _ = file.Close() })
 	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
-		if err := verifyFile(ctx, file, source.Size, commandEnded, e.attempt.job.shell.hasTerminal()); err != nil {
+		isUnread := func(offset, length int64) bool {
+			return pinned == e.attempt.task.Input && e.hasSkippedInput(offset, length)
+		}
+		if err := verifyFile(ctx, file, source.Size, commandEnded, e.attempt.job.shell.hasTerminal(), isUnread); err != nil {
 			return fmt.Errorf("%w: %w", errUnreadable, err)
 		}
 		return nil
@@ -97,10 +101,21 @@ func (e *execution) openPinnedContent(pinned *metadatapb.PinnedObject) (sandbox.
 	return sandbox.File{Name: name, Path: file.Path}, nil
 }
 
+// hasSkippedInput reports whether the sandbox has observed that no byte of a range of the task's input was read.
+func (e *execution) hasSkippedInput(offset, length int64) bool {
+	return e.inputReads != nil && !slices.ContainsFunc(e.inputReads, func(read inputcheck.Range) bool {
+		return read.Start < offset+length && offset < read.End
+	})
+}
+
 // verifyFile checks every block of file. It follows the command's reads through the page cache, and checks all
 // again when the command has ended, which may have read a block from the disk after its first check. With skipsUnread
 // it leaves out the chunks of which the page cache has no trace, so that a terminal's user does not wait for them.
-func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <-chan struct{}, skipsUnread bool) error {
+// The second check also leaves out those for which isUnread holds.
+func verifyFile(
+	ctx context.Context, file *blob.File, size int64, commandEnded <-chan struct{}, skipsUnread bool,
+	isUnread func(offset, length int64) bool,
+) error {
 	handle, err := os.Open(file.Path)
 	if err != nil {
 		return err
@@ -125,7 +140,9 @@ func verifyFile(ctx context.Context, file *blob.File, size int64, commandEnded <
 	}
 	// The end of the file comes first, because it is the likeliest part to be still cached.
 	for offset := (size - 1) / verifyChunkSize * verifyChunkSize; offset >= 0 && err == nil; offset -= verifyChunkSize {
-		err = verifyChunk(offset)
+		if !isUnread(offset, verifyChunkSize) {
+			err = verifyChunk(offset)
+		}
 	}
 	return err
 }

@@ -104,6 +104,7 @@ func (a *Agent) newSandboxSpec(j *jobState) (sandbox.Spec, error) {
 	limits := j.plan.Limits
 	return sandbox.Spec{
 		JobID: j.plan.Id, Root: root, Assets: assets, Environment: j.plan.Environment, HasTerminal: j.shell != nil,
+		AllowsDamagedInputs: j.plan.AllowDamagedInputs,
 		Limits: sandbox.Limits{
 			CPU:         float64(cmp.Or(limits.GetMillicores(), jobplan.DefaultMillicores)) / 1000,
 			MemoryBytes: int64(cmp.Or(limits.GetMemoryBytes(), jobplan.DefaultMemoryBytes)),

@@ -21,7 +21,7 @@ func (e *execution) simulateStage(output io.Writer) (*jobpb.Failure, error) {
 	var inputURL string
 	var stdin io.Reader
 	if task.Stage > 0 {
-		stdin = e.startReduceInput()
+		stdin, _ = e.startReduceInput()
 	} else {
 		input := new(bytes.Buffer)
 		if e.piece != nil {

@@ -1,9 +1,11 @@
 package agent
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"time"
 
@@ -11,9 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 )
 
 // A pipe costs a task most of a core-second for each gigabyte, so a command that only reads stdin gets one in two cases: it would wait
@@ -44,6 +48,10 @@ func (e *execution) streamInput(task *sandbox.Task) (isStreamed bool) {
 	if path := stream.GetPlainPath(); path != "" && (source.Size < minStreamedBytes || !shell.MayStopEarly(command) || isMostlyCached(path, source.Size)) {
 		return false
 	}
+	needsCheck, err := e.mayBeDamaged(stream.GetPlainPath())
+	if err != nil {
+		return false // openPinned meets and reports it.
+	}
 	placeholder, err := e.createPlaceholder(source.Size)
 	if err != nil {
 		return false // The kernel or the file system grants no leases.
@@ -61,13 +69,40 @@ func (e *execution) streamInput(task *sandbox.Task) (isStreamed bool) {
 	})
 	task.Input = &sandbox.File{Name: jobplan.GetFileName(pinned.Key), Path: placeholder.Name()}
 	task.Stdin = reader
+	destination := io.Writer(writer)
+	if needsCheck {
+		// The sandbox counts what the task has read only of a pipe of its own.
+		task.Stdin, task.StdinCheck = struct{ io.Reader }{reader}, e.newStdinCheck()
+		task.StdinCheck.StartPart(task.InputURL, source.Size)
+		destination = io.MultiWriter(task.StdinCheck, writer)
+	}
 	e.startPipedInput(reader, writer, func(ctx context.Context) error {
-		if err := stream.CopyTo(ctx, writer); err != nil {
+		if err := stream.CopyTo(ctx, destination); err != nil {
 			return fmt.Errorf("%w: %w", errUnreadable, err)
 		}
 		return nil
 	})
 	return true
+}
+
+// mayBeDamaged reports whether the task's input needs the check of compressed files. plainPath is empty before its consolidation.
+func (e *execution) mayBeDamaged(plainPath string) (bool, error) {
+	if e.plan.AllowDamagedInputs {
+		return false, nil
+	}
+	if plainPath != "" {
+		file, err := inputcheck.OpenFile(plainPath)
+		if file == nil {
+			return false, err
+		}
+		defer file.Close()
+		return !file.IsKnownIntact(), nil
+	}
+	var header bytes.Buffer
+	extent := shuffle.NewPinnedExtent(e.plan, e.attempt.task.Input)
+	extent.Length = min(extent.Length, inputcheck.HeaderSize)
+	err := shuffle.CopyExtent(e.ctx, e.agent.config.Objects, extent, &header)
+	return inputcheck.DetectFormat(header.Bytes()) != "", err
 }
 
 // isMostlyCached is false where the kernel lacks cachestat.

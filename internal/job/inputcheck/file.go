@@ -72,7 +72,7 @@ func NewFile(data []byte) *File {
 	return &File{format: format, size: int64(len(data)), data: data, scan: &scan{userCount: 1, changed: make(chan struct{})}}
 }
 
-// OpenFile returns nil if the file is not compressed, or is known to be intact. path must stay linked until Close.
+// OpenFile returns nil if the file is not compressed. path must stay linked until Close.
 func OpenFile(path string) (*File, error) {
 	handle, err := os.Open(path)
 	if err != nil {
@@ -84,9 +84,6 @@ func OpenFile(path string) (*File, error) {
 		return nil, err
 	}
 	stored, isStored := loadResult(path, info.Size())
-	if isStored && stored.Damage == nil {
-		return nil, nil
-	}
 	header, err := io.ReadAll(io.LimitReader(handle, HeaderSize))
 	file := &File{format: DetectFormat(header), size: info.Size(), path: path}
 	if file.format == "" || err != nil {
@@ -128,6 +125,9 @@ func (f *File) Close() {
 		s.cancel()
 	}
 }
+
+// GetSize returns the file's size in bytes.
+func (f *File) GetSize() int64 { return f.size }
 
 // IsKnownIntact does not wait.
 func (f *File) IsKnownIntact() bool {

@@ -115,13 +115,10 @@ func TestResultIsSharedAndKept(t *testing.T) {
 		}
 		group.Wait()
 
-		later, err := OpenFile(path)
-		require.NoError(t, err)
-		if require.Equal(t, isDamaged, later != nil); isDamaged {
-			require.True(t, later.scan.isComplete)
-			require.True(t, later.scan.damage.IsTruncation)
-			later.Close()
-		}
+		later := openFile(t, path)
+		require.NotSame(t, first.scan, later.scan)
+		require.True(t, later.scan.isComplete)
+		require.Equal(t, isDamaged, later.scan.damage != nil)
 	}
 }
 

@@ -122,6 +122,18 @@ func (d *decoder) readGzipHeader() (blockSize int64, err error) {
 	return blockSize, err
 }
 
+// HasBGZFStructure reports whether data is a chain of BGZF blocks that ends in an empty one. It decodes nothing.
+func HasBGZFStructure(data []byte) bool {
+	for DetectFormat(data) == BGZF {
+		size := int(findBGZFBlockSize(data[gzipHeaderSize+2 : bgzfHeaderSize]))
+		if size >= len(data) {
+			return size == len(data) && binary.LittleEndian.Uint32(data[size-4:]) == 0
+		}
+		data = data[size:]
+	}
+	return false
+}
+
 // findBGZFBlockSize returns 0 unless the subfields of a member's extra field include BGZF's.
 func findBGZFBlockSize(extra []byte) int64 {
 	const subfieldHeader = "BC\x02\x00"

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"sync"
@@ -36,7 +37,7 @@ type Stream struct {
 }
 
 type streamPart struct {
-	name string
+	name any
 	Range
 	damage *Damage
 	// mayContinue is set if the next part is binary and has no magic number, as are the pieces of one file that split has cut.
@@ -51,7 +52,8 @@ func NewStream(ctx context.Context) *Stream {
 }
 
 // StartPart precedes the size bytes of a file. Any further bytes before the next part are not checked.
-func (s *Stream) StartPart(name string, size int64) {
+// name is formatted only if the part is damaged.
+func (s *Stream) StartPart(name any, size int64) {
 	s.current, s.header = streamPart{name: name, Range: Range{s.offset, s.offset + size}}, s.header[:0]
 }
 
@@ -130,7 +132,7 @@ func (s *Stream) FindDamage(ctx context.Context, readSize int64) (_ *Damage, nam
 			continue
 		}
 		if part.Start+part.damage.Offset <= readSize {
-			return part.damage, part.name, nil
+			return part.damage, fmt.Sprint(part.name), nil
 		}
 	}
 	return nil, "", s.err

@@ -38,6 +38,9 @@ func (s *Sandbox) RunBatch(ctx context.Context, command string, inputs []BatchIn
 	if failure, err := s.prepareRequest(ctx); failure != nil || err != nil {
 		return nil, true, err
 	}
+	if len(s.spec.JobFiles.assetCheck.listUncertainPaths()) > 0 {
+		return nil, true, nil
+	}
 	request := &sandboxpb.Request{}
 	for _, input := range inputs {
 		files, _ := normalizeNames([]File{{Name: input.Name, Data: input.Data}}) // One name clashes with no other.

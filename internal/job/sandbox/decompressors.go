@@ -1,8 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -104,29 +102,4 @@ func killUnmonitoredDecompressors() {
 			}
 		}
 	}
-}
-
-// nulDetector tells text from compressed data, which has a NUL byte.
-type nulDetector struct{ hasNUL bool }
-
-func (d *nulDetector) Write(data []byte) (int, error) {
-	d.hasNUL = d.hasNUL || bytes.IndexByte(data, 0) >= 0
-	return len(data), nil
-}
-
-// mayBeCompressed is false only for a file that is named and starts like text.
-func mayBeCompressed(file File) bool {
-	const headerBytes = 4 << 10
-	detector := nulDetector{hasNUL: bytes.IndexByte(file.Data, 0) >= 0}
-	if file.Path != "" {
-		handle, err := os.Open(file.Path)
-		if err != nil {
-			return true
-		}
-		defer handle.Close()
-		if _, err := io.Copy(&detector, io.LimitReader(handle, headerBytes)); err != nil {
-			return true
-		}
-	}
-	return detector.hasNUL || shell.HasCompressedSuffix(file.Name)
 }

@@ -1,7 +1,6 @@
 package sandbox
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -191,21 +190,6 @@ func TestKnownBugDecompressorInAnotherSubdirectoryIsNotMonitored(t *testing.T) {
 	testenv.ExpectBug(t, "K11", violation)
 }
 
-func TestKnownBugDecompressorLinkedToAnotherNameIsNotMonitored(t *testing.T) {
-	t.Parallel()
-	directory := installGzipCopies(t, "bin/multicall")
-	require.NoError(t, os.Symlink("multicall", directory+"/bin/gzip"))
-	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
-	const command = "sh -c 'gzip -d | wc -l'"
-	input := compressBytes(generateReads(1, 100))
-	s.requireTaskOutput(newTask(command, input), "100\n")
-	var violation error
-	if _, failure := s.runTask(newTask(command, input[:500])); failure == nil {
-		violation = errors.New("the task succeeded on a truncated input")
-	}
-	testenv.ExpectBug(t, "K11", violation)
-}
-
 // newSuffixedGzipSandbox returns a sandbox whose gzip is a link to gzip-shared.
 func newSuffixedGzipSandbox(t *testing.T) testSandbox {
 	directory := installGzipCopies(t, "bin/gzip-shared")
@@ -275,24 +259,6 @@ func TestShortPlainFileIsNoDamage(t *testing.T) {
 	}
 }
 
-func TestEmptyGzipInputFailsZgrep(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	empty := &File{Name: "a.gz"}
-	for _, command := range []string{"zgrep -c X", `sh -c 'zgrep -c X "$MOBULA_INPUT_FILE" | cat'`} {
-		_, failure := s.runTask(Task{Command: command, Input: empty})
-		require.NotNil(t, failure, command)
-		require.Contains(t, failure.Message, damageMessage, command)
-		s.requireTaskOutput(Task{Command: command, Input: &File{Name: "a.gz", Data: compressBytes(nil)}}, "0\n")
-		s.requireOutput(command, "0\n")
-	}
-	if findProgram(systemPathValue, "xzgrep") != "" {
-		_, failure := s.runTask(Task{Command: `xzgrep -c X "$MOBULA_INPUT_FILE"`, Input: &File{Name: "a.xz"}})
-		require.NotNil(t, failure)
-	}
-	s.requireTaskOutput(Task{Command: forceBash("zcat -f | wc -l"), Input: empty}, "0\n")
-}
-
 func TestMissingFileExplainsNoDamageOfAnother(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
@@ -303,198 +269,5 @@ func TestMissingFileExplainsNoDamageOfAnother(t *testing.T) {
 	s.requireFailure(setup+"sh -c 'pigz -dq a.gz b.gz; :'", api.NonZeroExit, damageMessage)
 	if findProgram(systemPathValue, "zstd") != "" {
 		s.requireOutput("echo a | zstd --long=28 >a.zst; sh -c 'zstd -dcqq --long=28 absent.zst a.zst | cat'", "a\n")
-	}
-}
-
-func TestDamageThatALibraryReportsFailsTheTask(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	s.requirePrograms("python3", "samtools", "bgzip")
-	bam, failure := s.runTask(newTask(`seq 5000 | awk '{print "r" $1 "\t4\t*\t0\t0\t*\t*\t0\t0\tA\tF"}' | samtools view -b`, nil))
-	require.Nil(t, failure)
-	newBAMTask := func(command, data string) Task {
-		return Task{Command: command, Input: &File{Name: "a.bam", Data: []byte(data)}}
-	}
-	const eofMarkerBytes = 28
-	truncated, withoutMarker := bam[:len(bam)-100], bam[:len(bam)-eofMarkerBytes]
-	for command, damaged := range map[string]string{
-		"samtools view -c": withoutMarker,
-		`ls "$MOBULA_INPUT_FILE" >/dev/null || exit 1; samtools view -c`:                                                   withoutMarker,
-		`if ls absent &>/dev/null || gzip -t <"$MOBULA_INPUT_FILE"; then samtools view -c; fi`:                             withoutMarker,
-		"mkdir d || exit 1; samtools view -c || exit 1":                                                                    withoutMarker,
-		"{ yes || true; } | head -1 >f; samtools view -c":                                                                  withoutMarker,
-		"G=grep C=cmp; $G X /dev/null || $C -s /dev/null /etc/passwd || true; samtools view -c":                            withoutMarker,
-		"rm absent || true; mkdir . || x=$(cat absent) || true; samtools view -c":                                          withoutMarker,
-		"module load samtools || true; samtools view -c":                                                                   withoutMarker,
-		"f() { V=false G=grep; $V || $G X /dev/null || absent || rm absent || samtools view -c; }; export -f f; bash -c f": withoutMarker,
-		"sh -c 'cat | samtools view | wc -l'":                                                                              truncated,
-		"sh -c 'samtools view | wc -l; seq 100000 >&2'":                                                                    truncated,
-		`sh -c 'python3 -m gzip -d | grep -ao "r[1-9]" | wc -l >f; echo 5000'`:                                             truncated,
-	} {
-		for range 3 { // Later runs may take shortcuts.
-			s.requireTaskOutput(newBAMTask(command, bam), "5000\n")
-			_, failure := s.runTask(newBAMTask(command, damaged))
-			require.NotNil(t, failure, command)
-			require.Contains(t, failure.Message, damageMessage, command)
-		}
-	}
-	for _, command := range []string{
-		"f() { samtools view >out; }; f || echo damaged", "x=$(cat | samtools view) || echo damaged", "x=$(samtools view) || echo damaged", "S=samtools; cat | $S view >f || echo damaged",
-		"f() { samtools view >out || echo damaged; }; export -f f; bash -c f", `gzip -t || { samtools view -H "$MOBULA_INPUT_FILE" >f; echo damaged; }`,
-		"f() { samtools view -o grep.sam || echo damaged; }; export -f f; bash -c f", "f() { S=samtools; $S view >grep || echo damaged; }; export -f f; bash -uc f",
-		"samtools view >f || echo damaged", "set +e; sh -c 'samtools view | wc -l' >f; echo damaged", "bgzip -t && echo intact; echo damaged",
-		`sh -c 'samtools quickcheck "$MOBULA_INPUT_FILE" || echo damaged'`, "sh -c 'bgzip -t || echo damaged'",
-	} {
-		for range 3 {
-			s.requireTaskOutput(newBAMTask(command, truncated), "damaged\n")
-		}
-	}
-	// A reducer has no input file.
-	s.requireTaskOutput(Task{Command: "samtools view -c", Stdin: strings.NewReader(bam)}, "5000\n")
-	_, failure = s.runTask(Task{Command: "samtools view -c", Stdin: strings.NewReader(withoutMarker)})
-	require.NotNil(t, failure)
-	require.Contains(t, failure.Message, damageMessage)
-	s.requireTaskOutput(newTask("cat >&2", []byte("[E::bgzf_read] a line of a log\n")), "")
-}
-
-func TestCorruptionThatALibraryReportsFailsAScript(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	s.requirePrograms("python3", "bwa", "bcftools", "bgzip")
-	const pythonWriter = `seq 5000 | python3 -c "import %s as codec, sys; sys.stdout.buffer.write(codec.compress(sys.stdin.buffer.read()))"`
-	const pythonReader = `python3 -c "import %s as codec, sys; codec.open(sys.stdin.buffer).read()"`
-	const vcfWriter = `{ printf '##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n'; printf 'c\t%s\t.\tA\tC\t.\t.\t.\n' {1..20000}; } | bgzip`
-	overwriteMiddle := func(data string) string { return data[:len(data)/2] + "XXXX" + data[len(data)/2+4:] }
-	overwriteCRC := func(data string) string { return data[:len(data)-8] + "XXXX" + data[len(data)-4:] }
-	truncateData := func(data string) string { return data[:len(data)-100] }
-	for _, test := range []struct {
-		name, writer, reader string
-		damageData           func(string) string
-	}{
-		{"a.xz", fmt.Sprintf(pythonWriter, "lzma"), fmt.Sprintf(pythonReader, "lzma"), overwriteMiddle},
-		{"a.bz2", fmt.Sprintf(pythonWriter, "bz2"), fmt.Sprintf(pythonReader, "bz2"), overwriteMiddle},
-		{"a.fa.gz", `printf '>c\nACGT\n' | gzip`, "bwa index -p index /input/a.fa.gz", overwriteCRC},
-		{"a.vcf.gz", vcfWriter, "bcftools concat --naive /input/a.vcf.gz", truncateData},
-	} {
-		intact, failure := s.runTask(newTask(test.writer, nil))
-		require.Nil(t, failure)
-		task := Task{Command: "sh -c '" + test.reader + " | wc -c >count'", Input: &File{Name: test.name, Data: []byte(intact)}}
-		s.requireTaskOutput(task, "")
-		task.Input.Data = []byte(test.damageData(intact))
-		_, failure = s.runTask(task)
-		require.NotNil(t, failure, test.name)
-		require.Contains(t, failure.Message, damageMessage, test.name)
-	}
-}
-
-func TestCRAMWithoutItsEndFailsTheTask(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
-	s.requirePrograms("samtools")
-	cram, failure := s.runTask(newTask(`seq 50000 | awk '{print "r" $1 "\t4\t*\t0\t0\t*\t*\t0\t0\tA\tF"}' | samtools view -C`, nil))
-	require.Nil(t, failure)
-	const command, eofContainerBytes = `samtools head -n 1 "$MOBULA_INPUT_FILE" >f; samtools view -c`, 38
-	s.requireTaskOutput(Task{Command: command, Input: &File{Name: "a.cram", Data: []byte(cram)}}, "50000\n")
-	_, failure = s.runTask(Task{Command: command, Input: &File{Name: "a.cram", Data: []byte(cram[:len(cram)-eofContainerBytes])}})
-	require.NotNil(t, failure)
-}
-
-func TestDamagedCRAMFailsInAScript(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
-	s.requirePrograms("samtools")
-	newCRAMTask := func(script, data string) Task {
-		return Task{Command: "sh -c '" + script + "'", Input: &File{Name: "a.cram", Data: []byte(data)}}
-	}
-	cram, failure := s.runTask(newTask(`seq 15000 | awk '{print "r" $1 "\t4\t*\t0\t0\t*\t*\t0\t0\tA\tF"}' | samtools view -C`, nil))
-	require.Nil(t, failure)
-	middle := len(cram) / 2
-	for _, subcommand := range []string{"view", "stats", "fastq", "sort", "mpileup", "merge -"} {
-		script := "samtools " + subcommand + " /input/a.cram | wc -c >count"
-		s.requireTaskOutput(newCRAMTask(script, cram), "")
-		for _, damaged := range []string{cram[:middle], cram[:middle] + "XXXX" + cram[middle+4:]} {
-			_, failure := s.runTask(newCRAMTask(script, damaged))
-			require.NotNil(t, failure, script)
-			require.Contains(t, failure.Message, damageMessage, script)
-		}
-	}
-	_, failure = s.runTask(newCRAMTask("samtools idxstats /input/a.cram | wc -l", cram[:middle])) // It reads too few blocks to meet the corruption.
-	require.NotNil(t, failure)
-	index, failure := s.runTask(newCRAMTask("samtools index /input/a.cram index; cat index", cram))
-	require.Nil(t, failure)
-	for _, region := range []string{"", `"*"`} {
-		reducer := Task{Command: "sh -c 'samtools view /input/a.cram " + region + " | wc -l'", InputTree: []File{{Name: "a.cram", Data: []byte(cram)}, {Name: "a.cram.crai", Data: []byte(index)}}}
-		s.requireTaskOutput(reducer, "15000\n")
-		reducer.InputTree[0].Data = []byte(cram[:middle])
-		_, failure := s.runTask(reducer)
-		require.NotNil(t, failure, region)
-		require.Contains(t, failure.Message, damageMessage)
-	}
-	// A missing reference ends in the same message as a truncation.
-	cram, failure = s.runTask(newTask(`printf '>c\nACGT\n' >c.fa; printf '@SQ\tSN:c\tLN:4\nr\t0\tc\t1\t60\t4M\t*\t0\t0\tACGT\t*\n' | samtools view -C -T c.fa`, nil))
-	require.Nil(t, failure)
-	s.requireTaskOutput(newCRAMTask("samtools view || echo no reference", cram), "no reference\n")
-}
-
-func TestUnsortedCRAMIsNotDamaged(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
-	s.requirePrograms("samtools")
-	cram, failure := s.runTask(newTask(`{ printf '@SQ\tSN:%s\tLN:4\n' c d; printf 'r\t0\t%s\t1\t60\t4M\t*\t0\t0\tACGT\t*\n' c d c; } | samtools view -O cram,no_ref=1`, nil))
-	require.Nil(t, failure)
-	const command = "sh -c 'samtools idxstats /input/a.cram || echo unsorted'"
-	file := File{Name: "a.cram", Data: []byte(cram)}
-	s.requireTaskOutput(Task{Command: command, Input: &file}, "unsorted\n")
-	s.requireTaskOutput(Task{Command: command, InputTree: []File{file}}, "unsorted\n")
-}
-
-func TestReducerOfTextMayQuoteALibraryMessage(t *testing.T) {
-	t.Parallel()
-	const log, command = "[E::bgzf_read] a line of a log\n", `tee /dev/stderr "$MOBULA_OUTPUT_DIR/copy" | wc -l`
-	f := newFixture(t, Config{})
-	s := f.newSandbox(Spec{Assets: []File{{Name: "script.sh"}}})
-	for _, tree := range [][]File{nil, {{Name: "a.log", Path: f.writeBlob([]byte(log))}}} {
-		task := Task{Command: command, Stdin: strings.NewReader(log), InputTree: tree, Stderr: &bytes.Buffer{}, Report: &Report{}, FileDirectory: f.directory}
-		s.requireTaskOutput(task, "1\n")
-		require.Equal(t, log, task.Stderr.String())
-		require.Len(t, task.Report.Files, 1)
-	}
-	requireFailure := func(s testSandbox, task Task, message string) {
-		_, failure := s.runTask(task)
-		require.NotNil(t, failure, "%+v", task)
-		require.Contains(t, failure.Message, message)
-	}
-	compressed := compressBytes(nil)
-	requireFailure(s, Task{Command: command + "; exit 3", Stdin: strings.NewReader(log)}, "status 3")
-	requireFailure(s, Task{Command: command + "; seq 999 | gzip | head -c 99 | sh -c 'zcat | wc'", Stdin: strings.NewReader(log)}, damageMessage)
-	requireFailure(s, Task{Command: command, Stdin: strings.NewReader(log + string(compressed))}, damageMessage)
-	for _, file := range []File{{Name: "a.bam"}, {Name: "a", Data: compressed}, {Name: "a", Path: f.writeBlob(compressed)}} {
-		requireFailure(s, Task{Command: command, Stdin: strings.NewReader(log), InputTree: []File{file}}, damageMessage)
-	}
-	requireFailure(f.newSandbox(Spec{Assets: []File{{Name: "d/a.vcf.gz"}}}), Task{Command: command, Stdin: strings.NewReader(log)}, damageMessage)
-}
-
-func TestKnownBugReducerFailsForAQuotedLibraryMessage(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Assets: []File{{Name: "a.gz", Data: compressBytes(nil)}}})
-	var violation error
-	_, failure := s.runTask(Task{Command: "cat >&2", Stdin: strings.NewReader("[E::bgzf_read] a line of a log\n")})
-	if failure != nil && strings.Contains(failure.Message, damageMessage) {
-		violation = errors.New("an intact log counted as a damaged input")
-	}
-	testenv.ExpectBug(t, "N213", violation)
-}
-
-func TestKnownBugLibraryDamageWithoutAMessagePasses(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	s.requirePrograms("python3")
-	input := &File{Name: "a.gz", Data: compressBytes(generateReads(1, 100))[:500]}
-	for _, command := range []string{"sh -c 'python3 -m gzip -d 2>/dev/null | wc -l'", "python3 -c 'import absent' || sh -c 'python3 -m gzip -d | wc -l'"} {
-		var violation error
-		if _, failure := s.runTask(Task{Command: command, Input: input}); failure == nil {
-			violation = errors.New("the task succeeded on a truncated input")
-		}
-		testenv.ExpectBug(t, "K11", violation)
 	}
 }

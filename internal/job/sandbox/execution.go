@@ -41,6 +41,10 @@ type execution struct {
 	tracer  *trace.Tracer
 	// hasUnreadEvents is set if wait4 may have a result that the notifier has not announced.
 	hasUnreadEvents bool
+	// readObserver is nil if all compressed files of the task are intact.
+	readObserver *readObserver
+	// hasDecodedInput is set while decodedInput holds the output of gzip for the task's input.
+	hasDecodedInput bool
 
 	feeder   pipeFeeder
 	watchdog watchdog
@@ -64,8 +68,6 @@ type execution struct {
 	reapedCPUTime time.Duration
 	// limitFailure is set once the task has been killed.
 	limitFailure *sandboxpb.Failure
-	// libraryDamage is the first that stderr has reported.
-	libraryDamage *shell.StageFailure
 	// stderrSize counts the bytes of stderr, and loggedSize those that the log has seen.
 	stderrSize, loggedSize int64
 }
@@ -87,6 +89,9 @@ func newExecution(r *runner, request *sandboxpb.Request) *execution {
 func (e *execution) run() (*sandboxpb.Reply, error) {
 	e.stdout, e.stderr = e.stdout[:0], e.stderr[:0]
 	e.hasSmallInput, e.watchdog = len(e.request.Files) > 0 && e.stdin < 0, newWatchdog(e.runner)
+	if e.prepareObservation(); e.isBatched && e.readObserver != nil {
+		return nil, nil
+	}
 	if err := e.runCommand(); err != nil {
 		return nil, err
 	}
@@ -151,6 +156,9 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	reply.StderrSize, reply.PeakMemoryBytes = e.stderrSize, max(e.watchdog.peakMemoryBytes, pageBytes)
 	if e.isProvisional && e.hasOpenPipes {
 		reply.PeakMemoryBytes = max(reply.PeakMemoryBytes, e.pool.getMemoryBytes()) // A persistent process is not reaped.
+	}
+	if reply.HasTestedFailure = e.checker != nil && e.checker.HasTestedFailure(); e.readObserver != nil {
+		reply.Reads = e.readObserver.listReads()
 	}
 	reply.HasOutputFiles, reply.LeftWorkFiles = left.hasOutputFiles, left.hasWorkFiles
 	if failure != nil {

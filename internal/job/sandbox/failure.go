@@ -42,9 +42,6 @@ func (e *execution) findFailure() *sandboxpb.Failure {
 			}
 		}
 	}
-	if observed == nil && (e.checker == nil || !e.checker.HasTestedFailure()) {
-		observed = e.libraryDamage
-	}
 	if observed == nil {
 		return nil
 	}

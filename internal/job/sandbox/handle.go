@@ -36,6 +36,8 @@ type runnerHandle struct {
 	// lastReply ended the last task. It aliases the buffer of the next reply.
 	lastReply           *sandboxpb.Reply
 	lastCPUMicroseconds int64
+	// lastStdinReadSize is how much of Task.Stdin the last task has read, unless that is an os.File.
+	lastStdinReadSize int64
 	// diagnostics is the runner's own stderr.
 	diagnostics *os.File
 	// process is a pidfd. An os.File lets kill race with stop.
@@ -109,22 +111,23 @@ func (s *Sandbox) setUpRunner() error {
 	}
 	coreDescription, maxCoreID := readHostCores()
 	err := s.runner.sendSetup(&sandboxpb.Setup{
-		JobId:              s.spec.JobID,
-		CpuLimit:           limits.CPU,
-		MemoryLimitBytes:   limits.MemoryBytes,
-		DiskLimitBytes:     limits.DiskBytes,
-		TimeoutNanoseconds: int64(limits.Timeout),
-		ReserveBytes:       s.manager.config.ReserveBytes,
-		Assets:             s.spec.JobFiles.assetNames,
-		JobFiles:           s.spec.JobFiles.name,
-		RunsInit:           s.runsInit,
-		Environment:        s.spec.Environment,
-		HasInit:            s.spec.Init != "" || s.spec.InitDirectory != "",
-		InitDirectory:      s.manager.getImagePath(s.spec.InitDirectory),
-		HasHardLinks:       s.spec.JobFiles.hasHardLinks,
-		CoreDescription:    coreDescription,
-		MaxCoreId:          maxCoreID,
-		KeepsPriority:      s.spec.keepsPriority,
+		JobId:               s.spec.JobID,
+		CpuLimit:            limits.CPU,
+		MemoryLimitBytes:    limits.MemoryBytes,
+		DiskLimitBytes:      limits.DiskBytes,
+		TimeoutNanoseconds:  int64(limits.Timeout),
+		ReserveBytes:        s.manager.config.ReserveBytes,
+		Assets:              s.spec.JobFiles.assetNames,
+		JobFiles:            s.spec.JobFiles.name,
+		RunsInit:            s.runsInit,
+		Environment:         s.spec.Environment,
+		HasInit:             s.spec.Init != "" || s.spec.InitDirectory != "",
+		InitDirectory:       s.manager.getImagePath(s.spec.InitDirectory),
+		HasHardLinks:        s.spec.JobFiles.hasHardLinks,
+		CoreDescription:     coreDescription,
+		MaxCoreId:           maxCoreID,
+		AllowsDamagedInputs: s.spec.AllowsDamagedInputs,
+		KeepsPriority:       s.spec.keepsPriority,
 	})
 	if listener := s.runner.affinityListener; listener != nil {
 		go serveAffinityCalls(listener, getCoreCount(limits.CPU))
@@ -234,8 +237,9 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 	}
 	defer reader.Close()
 	readErrors := make(chan error, 1)
+	counted := &countingWriter{writer: writer}
 	go func() {
-		readErr, _ := copyStream(writer, stdin)
+		readErr, _ := copyStream(counted, stdin)
 		if readErr != nil {
 			h.kill()
 		}
@@ -252,7 +256,20 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 			return nil, fmt.Errorf("read task input: %w", readErr)
 		}
 	}
+	unreadSize, _ := unix.IoctlGetUint32(int(reader.Fd()), unix.TIOCINQ) // After an error, everything counts as read.
+	h.lastStdinReadSize = counted.size - int64(unreadSize)
 	return failure, err
+}
+
+type countingWriter struct {
+	writer io.Writer
+	size   int64
+}
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	count, err := w.writer.Write(data)
+	w.size += int64(count)
+	return count, err
 }
 
 // NewStdinPipe returns a pipe whose reader, as Task.Stdin, goes to the task itself, which saves a copy. The caller closes both ends.

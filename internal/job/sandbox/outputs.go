@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
 )
 
 // Report is what is known of a task beside its stdout and its failure.
@@ -24,6 +26,8 @@ type Report struct {
 	SkippedFile string
 	// LeftWorkFiles is set if the task left files in its working directory.
 	LeftWorkFiles bool
+	// InputReads, unless nil, cover all that a successful task has read of Task.Input.
+	InputReads []inputcheck.Range
 }
 
 // collectOutputs moves the output files of the task that just ended. None of its processes is left, so nothing changes the tree.

@@ -41,6 +41,8 @@ type runner struct {
 	events    processEvents
 	// links hold, in turn, what the runner passes from one stage to the next.
 	links [2]shell.Channel
+	// decodedInput exchanges its memory with that of links.
+	decodedInput []byte
 	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.
 	hasInterpreterGarbage bool
 	// programCPUTime is that of all processes but the runner, as of the last task that ran one.

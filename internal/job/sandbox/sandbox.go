@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
@@ -55,6 +55,8 @@ type Spec struct {
 	JobFiles *JobFiles
 	// Environment holds NAME=VALUE pairs without a NUL.
 	Environment []string
+	// AllowsDamagedInputs turns the rule on damaged inputs off.
+	AllowsDamagedInputs bool
 	// HasTerminal adds /dev/tty, for a Shell with a terminal.
 	HasTerminal bool
 	// keepsPriority omits SCHED_IDLE.
@@ -69,8 +71,10 @@ type Task struct {
 	// Input is $MOBULA_INPUT_FILE, and standard input unless Stdin is set.
 	Input *File
 	// Stdin is piped to the task. It is not read after RunTask returns, unless RunTask's context has ended.
-	Stdin    io.Reader
-	Sidecars []File
+	Stdin io.Reader
+	// StdinCheck, if set, gets each byte before Stdin yields it. Stdin is then no os.File.
+	StdinCheck *inputcheck.Stream
+	Sidecars   []File
 	// InputTree, unless nil, is the content of $MOBULA_INPUT_DIR. It excludes Input.
 	InputTree []File
 	// InputURL is $MOBULA_INPUT.
@@ -163,7 +167,7 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		if failure != nil {
 			return failure, nil
 		}
-		request.InputName = []byte(files[0].Name)
+		request.InputName, task.Input, task.Sidecars = []byte(files[0].Name), &files[0], files[1:]
 		if request.Files = inlineFiles(files); request.Files == nil {
 			directory := filepath.Join(s.directory, inputDirectory)
 			defer func() { err = errors.Join(err, removeContents(directory)) }()
@@ -204,11 +208,11 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
 	}
-	var stdin nulDetector
-	isReducer := task.Input == nil && !request.IsInit
-	if isReducer && task.Stdin != nil {
-		task.Stdin = io.TeeReader(task.Stdin, &stdin)
+	check, err := s.startInputCheck(ctx, request, task)
+	if err != nil {
+		return nil, err
 	}
+	defer check.close()
 	var killBaseline int64
 	if runner.cgroup == nil {
 		killBaseline = s.manager.kills.getCount(maxKillCountAge)
@@ -224,16 +228,18 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if !stopKill() {
 		err = ctx.Err()
 	}
+	if err == nil && result == nil {
+		result, err = s.checkInputs(ctx, check, request)
+	}
 	if err != nil {
 		return s.handleError(err)
 	}
 	reply := runner.lastReply
-	// As in a map, a library's message is a quotation if no input is compressed. The runner reports it only if all else has passed.
-	if isReducer && shell.IsLibraryDamage(string(result.GetMessage())) && !stdin.hasNUL && !s.spec.JobFiles.hasCompressedAsset && !slices.ContainsFunc(task.InputTree, mayBeCompressed) {
-		result, reply.Stderr = nil, result.Stderr
-	}
 	if task.Report != nil {
 		*task.Report = newReport(reply, runner.lastCPUMicroseconds)
+		if result == nil {
+			task.Report.InputReads = check.getInputReads(request, reply)
+		}
 	}
 	if reply.HasOutputFiles {
 		if result != nil {

@@ -94,7 +94,13 @@ func (e *execution) runFilter(stage stage, input, output *shell.Channel) bool {
 		return false
 	}
 	call := filter.Call{Input: source.Data[source.Offset:], Name: stage.operand, Output: output.Data}
+	if e.hasDecodedInput && source.Kind == shell.InputFile && source.Offset == 0 {
+		call.Decoded = e.decodedInput
+	}
 	ok := stage.filter(&call)
+	if call.IsDecodedUsed {
+		e.decodedInput, e.hasDecodedInput = call.Decoded, false
+	}
 	// The command's next reader starts where the program would have left the file's offset.
 	if output.Data = call.Output[:0]; !ok || (call.UnreadSize > 0 || call.MaySeek) && source == channels[0] && source.Kind == shell.InputFile && e.isInterpreted {
 		return false

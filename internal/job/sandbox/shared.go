@@ -10,7 +10,6 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // The subdirectories of JobFiles.directory, which lies in the manager's sharedDirectory.
@@ -31,9 +30,10 @@ type JobFiles struct {
 	lock       chan struct{}
 	isPrepared bool
 	// assetNames are the entries that the assets have in the working directory.
-	assetNames         [][]byte
-	hasCompressedAsset bool
-	hasHardLinks       bool
+	assetNames   [][]byte
+	hasHardLinks bool
+	// assetCheck is nil if the job allows damaged inputs.
+	assetCheck *assetCheck
 	// failure fails every task: Init failed, the assets' names clash, or the host lacks gawk.
 	failure *api.TaskError
 }
@@ -69,6 +69,7 @@ func (f *JobFiles) Release() {
 	if f.referenceCount.Add(-1) > 0 {
 		return
 	}
+	f.assetCheck.close()
 	if _, err := os.Stat(f.getDirectory()); err == nil {
 		f.manager.removeDirectory(f.getDirectory())
 	}
@@ -90,6 +91,12 @@ func (s *Sandbox) prepareJobFiles(ctx context.Context) error {
 	}
 	if err := files.placeAssets(s.spec.Assets); err != nil {
 		return err
+	}
+	if files.assetCheck == nil && !s.spec.AllowsDamagedInputs {
+		var err error
+		if files.assetCheck, err = startAssetCheck(s.spec.Assets); err != nil {
+			return err
+		}
 	}
 	// Debian's mawk prints 3000000001 as 3e+09, and no check of a command's text or output finds every such case.
 	if s.spec.lacksGawk {
@@ -130,7 +137,6 @@ func (f *JobFiles) placeAssets(assets []File) error {
 	}
 	isListed := map[string]bool{}
 	for _, asset := range assets {
-		f.hasCompressedAsset = f.hasCompressedAsset || shell.HasCompressedSuffix(asset.Name)
 		if name, _, _ := strings.Cut(asset.Name, "/"); !isListed[name] {
 			isListed[name], f.assetNames = true, append(f.assetNames, []byte(name))
 		}

@@ -22,14 +22,16 @@ type spawnRequest struct {
 	descriptors [3]int
 	// ptraceKey, unless it is 0, makes the child call PTRACE_TRACEME. Only amd64 implements it.
 	ptraceKey uint64
+	// filter, if set, is a seccomp filter that the child installs before its execve.
+	filter *unix.SockFprog
 	// errno is set by a child that could not execute the program.
 	errno uintptr
 	// isHeld is a futex on which the child first waits while it is 1.
 	isHeld atomic.Uint32
 }
 
-// cloneAndExecute calls clone. The child, which touches no stack, waits for isHeld, and calls dup3 three times and
-// execve. The result is the child's PID or a negated errno.
+// cloneAndExecute calls clone. The child, which touches no stack, waits for isHeld, and calls dup3 three times,
+// seccomp and execve. The result is the child's PID or a negated errno.
 //
 // Unlike syscall.ForkExec it does not wait for the execve, and has no signal handlers to reset: see resetSignals.
 func cloneAndExecute(flags uintptr, request *spawnRequest) int
@@ -65,6 +67,7 @@ func (p *process) getExecuteError() unix.Errno {
 type spawnOptions struct {
 	// tracer, if set, is attached before the child does anything.
 	tracer *trace.Tracer
+	filter *unix.SockFprog
 	// isTraced stops the child after its execve, as the runner's tracee.
 	isTraced bool
 }
@@ -92,7 +95,7 @@ func spawnProcess(program program, descriptors []int, options spawnOptions) (pro
 	}
 	request := &spawnRequest{
 		path: path, arguments: unsafe.SliceData(arguments), environment: unsafe.SliceData(program.environment),
-		descriptors: [3]int(descriptors),
+		descriptors: [3]int(descriptors), filter: options.filter,
 	}
 	if options.tracer != nil {
 		request.isHeld.Store(1)

@@ -7,6 +7,9 @@
 #define SYS_ptrace 101
 #define SYS_futex 202
 #define SYS_dup3 292
+#define SYS_seccomp 317
+#define SECCOMP_SET_MODE_FILTER 1
+#define SECCOMP_FILTER_FLAG_SPEC_ALLOW 4
 #define FUTEX_WAIT_PRIVATE 128
 
 // func cloneAndExecute(flags uintptr, request *spawnRequest) int
@@ -50,6 +53,17 @@ duplicate:
 	CMPQ  SI, $3
 	JNE   duplicate
 
+	MOVQ  spawnRequest_filter(BX), DX
+	TESTQ DX, DX
+	JZ    filtered
+	MOVL  $SECCOMP_SET_MODE_FILTER, DI
+	MOVL  $SECCOMP_FILTER_FLAG_SPEC_ALLOW, SI
+	MOVL  $SYS_seccomp, AX
+	SYSCALL
+	TESTQ AX, AX
+	JS    failed
+
+filtered:
 	MOVQ  spawnRequest_ptraceKey(BX), R8
 	TESTQ R8, R8
 	JZ    execute

@@ -6,6 +6,9 @@
 #define SYS_futex 98
 #define SYS_clone 220
 #define SYS_execve 221
+#define SYS_seccomp 277
+#define SECCOMP_SET_MODE_FILTER 1
+#define SECCOMP_FILTER_FLAG_SPEC_ALLOW 4
 #define FUTEX_WAIT_PRIVATE 128
 
 // func cloneAndExecute(flags uintptr, request *spawnRequest) int
@@ -47,6 +50,15 @@ duplicate:
 	CMP  $3, R1
 	BNE  duplicate
 
+	MOVD spawnRequest_filter(R9), R2
+	CBZ  R2, execute
+	MOVD $SECCOMP_SET_MODE_FILTER, R0
+	MOVD $SECCOMP_FILTER_FLAG_SPEC_ALLOW, R1
+	MOVD $SYS_seccomp, R8
+	SVC
+	TBNZ $63, R0, failed
+
+execute:
 	MOVD spawnRequest_path(R9), R0
 	MOVD spawnRequest_arguments(R9), R1
 	MOVD spawnRequest_environment(R9), R2

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/reads"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
@@ -54,7 +55,9 @@ func (e *execution) openStandardChannels() shell.Channels {
 }
 
 // allowsShortcuts reports whether the task may use filters, the interpreter and persistent processes. Only a task with a small input is cheap to rerun.
-func (e *execution) allowsShortcuts() bool { return e.hasSmallInput && !e.isRerun }
+func (e *execution) allowsShortcuts() bool {
+	return e.hasSmallInput && !e.isRerun && e.readObserver == nil
+}
 
 func (e *execution) allowsPersistence(stage stage) bool {
 	return stage.history != nil && e.allowsShortcuts()
@@ -107,7 +110,11 @@ func (e *execution) startStage(stage stage, descriptors []int) error {
 		return nil
 	}
 	e.startTracing()
-	child, err := spawnProcess(stage.program, descriptors, spawnOptions{tracer: e.tracer})
+	options := spawnOptions{tracer: e.tracer}
+	if e.readObserver != nil {
+		options.filter = reads.GetFilter()
+	}
+	child, err := spawnProcess(stage.program, descriptors, options)
 	if err != nil {
 		return err
 	}

@@ -24,9 +24,6 @@ func (e *execution) readStderr() bool {
 	previousLength := len(e.stderr)
 	e.stderr = readPipe(e.stderrPipe[0], e.stderr)
 	e.stderrSize += int64(len(e.stderr) - previousLength)
-	if e.libraryDamage == nil && e.request.Shell == nil {
-		e.libraryDamage = e.planner.current.command.FindLibraryDamage(e.variables.InputFile, e.stderr, previousLength)
-	}
 	return len(e.stderr) == cap(e.stderr)
 }
 

@@ -44,6 +44,9 @@ func (e *execution) startTracing() {
 		e.checker = shell.NewChecker(e.planner.current.command)
 		e.tracer = trace.NewTracer(e.checker, ptraceKey)
 	}
+	if e.readObserver != nil {
+		e.tracer.Syscalls, e.readObserver.checker = e.readObserver, e.checker
+	}
 }
 
 // readRecords passes the FIFO's records to the checker. It reads at most the capacity that a task can give the FIFO.

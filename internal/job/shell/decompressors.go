@@ -1,7 +1,6 @@
 package shell
 
 import (
-	"io/fs"
 	"path"
 	"regexp"
 	"slices"
@@ -34,7 +33,6 @@ func (c *Checker) inspectReader(process *Process, exiting trace.Process) {
 		onlyChecks = slices.Contains(arguments, "quickcheck")
 	}
 	if onlyChecks {
-		process.testsInput, c.hasTestedFailure = true, true
-		process.parent.hasCheckedPipe = process.parent.hasCheckedPipe || exiting.GetDescriptorType(0) == fs.ModeNamedPipe
+		process.hasFailedCheck, c.hasTestedFailure = true, true
 	}
 }

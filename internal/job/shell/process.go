@@ -33,8 +33,8 @@ type Process struct {
 	isTested bool
 	// testsInput is set if that failure, or the failure of a later stage, may be the answer to a damaged input.
 	testsInput bool
-	// hasCheckedPipe is set if a child has only checked the output of another, and has failed.
-	hasCheckedPipe bool
+	// hasFailedCheck is set if the process has only checked a file, and has failed.
+	hasFailedCheck bool
 }
 
 type processGroup struct{ isIgnored bool }
@@ -106,7 +106,7 @@ func (p *Process) test(isProgram bool) bool {
 	}
 	p.isTested = true
 	switch program := p.getLaunchedProcess(); {
-	case program.hasFoundDamage:
+	case program.hasFoundDamage, program.hasFailedCheck:
 		p.testsInput = true
 	case p.status == timeoutStatus || p.status >= cannotExecuteStatus && p.status <= SignalStatusBase || p.status == sigpipeStatus:
 	case isProgram && !IsDecompressor(program.name) && !isSearchProgram(program.name):
@@ -136,10 +136,16 @@ func (p *Process) isWithinStage(matches func(*Process) bool) bool {
 }
 
 // HasTestedFailure reports whether the command keeps its outcome if p has read a damaged input. Call it after Checker.Finish.
-// It holds after set +e, within a pipeline whose tested failure may come from that input, and for a call that only checks a file and has failed.
+// It holds after set +e, and within a pipeline whose tested failure may come from that input.
 func (p *Process) HasTestedFailure() bool {
-	return p.parent != nil && p.parent.hasCheckedPipe || p.isWithinStage(func(stage *Process) bool { return stage.testsInput })
+	return p.isWithinStage(func(stage *Process) bool {
+		// A reader that SIGPIPE has ended had no chance to report the damage.
+		return stage.testsInput || stage.isTested && stage.status == sigpipeStatus
+	})
 }
+
+// OnlyChecksInput reports whether p has only checked a file and has failed.
+func (p *Process) OnlyChecksInput() bool { return p.hasFailedCheck }
 
 // plainUtilities neither decompress nor check a file.
 var plainUtilities = slices.Concat(nonReaders, predicates,

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -40,6 +41,8 @@ type Extent struct {
 	Checksum uint32
 	// joiner, unless nil, makes copyExtents add a newline to text that lacks its last one.
 	joiner *Joiner
+	// check, unless nil, gets the extent as one part.
+	check *inputcheck.Stream
 }
 
 // Source is the record that references a blob.
@@ -200,7 +203,12 @@ func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, outp
 		if extent.joiner != nil {
 			write = terminateText
 		}
-		if err := write(ctx, objects, extent, b.data[index], output); err != nil {
+		destination := output
+		if extent.check != nil {
+			extent.check.StartPart(extent.Source, extent.Length)
+			destination = &skipWriter{output: io.MultiWriter(extent.check, output)}
+		}
+		if err := write(ctx, objects, extent, b.data[index], destination); err != nil {
 			return err
 		}
 	}

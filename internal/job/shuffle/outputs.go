@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
@@ -110,6 +111,8 @@ type StageRange struct {
 	Offset int64
 	// WithdrawnTaskHashes is the ended job's list of tasks that count as failed despite their rows.
 	WithdrawnTaskHashes []uint64
+	// Check, unless nil, gets each output before it is written.
+	Check *inputcheck.Stream
 }
 
 // CopyStageOutputs writes the selected bytes to output. It is the input of reducers and of `job cat`.
@@ -139,7 +142,7 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 			for _, extent := range extents {
 				skipped := min(skipSize, extent.Length)
 				skipSize, extent.Offset, extent.Length = skipSize-skipped, extent.Offset+skipped, extent.Length-skipped
-				extent.joiner = joiner
+				extent.joiner, extent.check = joiner, selection.Check
 				if err := emit(extent); err != nil {
 					return err
 				}

@@ -43,14 +43,23 @@ func compileGzip(options optionValues, operands []string) Filter {
 		// gzip's other formats start with 0x1f too, or with PK.
 		case len(input) > 1 && input[0] != gunzip.Magic[0] && input[0] != 0 && !bytes.HasPrefix(input, []byte("PK")):
 			return isForced && writesStdout && copyInput(call)
-		case len(input) > maxCompressedBytes:
-			return false
+		case call.Decoded != nil:
+			call.Output, call.Decoded, call.IsDecodedUsed = call.Decoded, call.Output, true
+			return true
 		}
-		decoder := decoders.Get().(*gunzip.Decoder)
-		defer decoders.Put(decoder)
-		call.Output, ok = decoder.DecompressInto(call.Output, input, MaxOutputBytes)
+		call.Output, ok = DecodeGzip(call.Output, input)
 		return ok
 	}
+}
+
+// DecodeGzip decodes input into the memory of buffer, if it is intact and the filter of gzip accepts its size.
+func DecodeGzip(buffer, input []byte) (output []byte, ok bool) {
+	if len(input) > maxCompressedBytes {
+		return buffer[:0], false
+	}
+	decoder := decoders.Get().(*gunzip.Decoder)
+	defer decoders.Put(decoder)
+	return decoder.DecompressInto(buffer, input, MaxOutputBytes)
 }
 
 func compileMD5(_ optionValues, operands []string) Filter { return compileDigest(md5.New(), operands) }

@@ -20,7 +20,10 @@ type Call struct {
 	Name string
 	// Output is empty at first, and never shares memory with Input.
 	Output []byte
-	Status int
+	// Decoded, unless nil, is the result of DecodeGzip for Input. A filter that uses it exchanges it with Output, and sets IsDecodedUsed.
+	Decoded       []byte
+	IsDecodedUsed bool
+	Status        int
 	// UnreadSize counts the bytes at the end of Input that the program does not need.
 	UnreadSize int
 	// MaySeek is set if the program may leave the offset of a regular file elsewhere than at its end. wc -c of coreutils 9.1 does not move it.

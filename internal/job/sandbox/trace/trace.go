@@ -1,6 +1,7 @@
 // Package trace observes the creation and the end of a process's descendants at any depth, with ptrace.
 //
-// A tracee stops at a fork, at a signal and at its exit, and never at a system call. Each signal is passed on unchanged,
+// A tracee stops at a fork, at a signal and at its exit, and at a system call only if a seccomp filter says so.
+// Each signal is passed on unchanged,
 // so a program that handles SIGSEGV itself, as a JVM does, is unaffected. See journal/process-tracing.md.
 package trace
 
@@ -14,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const options = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT
+const processOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT
 
 // Observer receives the events of processes, not of threads. The process cannot continue until a method returns.
 type Observer interface {
@@ -27,8 +28,23 @@ type Observer interface {
 	AddExit(pid int, status unix.WaitStatus)
 }
 
+// SyscallObserver receives further events of each thread, which cannot continue until a method returns.
+type SyscallObserver interface {
+	// InspectSyscall precedes a call for which a seccomp filter returns SECCOMP_RET_TRACE.
+	InspectSyscall(pid, threadID int, number uint32, arguments [6]uint64)
+	// InspectExec follows a successful execve.
+	InspectExec(pid int)
+	// InspectExit is called while an exiting thread still has its descriptors.
+	InspectExit(pid, threadID int)
+	// RemoveProcess follows the end of all threads of pid.
+	RemoveProcess(pid int)
+}
+
 // Tracer must be used from one locked thread.
 type Tracer struct {
+	// Syscalls is optional, and is set before Attach.
+	Syscalls SyscallObserver
+
 	observer Observer
 	key      uint64
 	threads  map[int]*thread
@@ -50,6 +66,10 @@ func NewTracer(observer Observer, key uint64) *Tracer {
 
 // Attach starts to trace a process that has neither threads nor children yet.
 func (t *Tracer) Attach(pid int) error {
+	options := uintptr(processOptions)
+	if t.Syscalls != nil {
+		options |= unix.PTRACE_O_TRACESECCOMP | unix.PTRACE_O_TRACEEXEC
+	}
 	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(pid), 0, options, uintptr(t.key), 0); errno != 0 {
 		return fmt.Errorf("trace process %d: %w", pid, errno)
 	}
@@ -72,7 +92,9 @@ func (t *Tracer) HandleStatus(threadID int, status unix.WaitStatus) {
 		delete(t.threads, threadID)
 	}
 	if ended.pid == threadID {
-		t.observer.AddExit(threadID, status)
+		if t.observer.AddExit(threadID, status); t.Syscalls != nil {
+			t.Syscalls.RemoveProcess(threadID)
+		}
 	}
 }
 
@@ -92,7 +114,14 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 		t.handleFork(t.getEventMessage(threadID), pid)
 	case unix.PTRACE_EVENT_CLONE:
 		t.handleFork(t.getEventMessage(threadID), 0)
+	case unix.PTRACE_EVENT_SECCOMP:
+		t.handleSyscall(pid, threadID)
+	case unix.PTRACE_EVENT_EXEC:
+		t.Syscalls.InspectExec(pid)
 	case unix.PTRACE_EVENT_EXIT:
+		if t.Syscalls != nil {
+			t.Syscalls.InspectExit(pid, threadID)
+		}
 		exitStatus := unix.WaitStatus(t.getEventMessage(threadID))
 		if leader := t.threads[pid]; exitStatus != 0 && leader != nil && !leader.isInspected {
 			leader.isInspected = true
@@ -101,6 +130,20 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 	}
 	// This fails only if SIGKILL has already resumed the tracee.
 	_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(threadID), 0, uintptr(signal), uintptr(t.key), 0)
+}
+
+func (t *Tracer) handleSyscall(pid, threadID int) {
+	// This is the kernel's struct ptrace_syscall_info.
+	var info struct {
+		_         [3]uint64
+		number    uint64
+		arguments [6]uint64
+	}
+	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO,
+		uintptr(threadID), unsafe.Sizeof(info), uintptr(unsafe.Pointer(&info)), uintptr(t.key), 0)
+	if errno == 0 { // Otherwise SIGKILL has resumed the tracee, which skips the call.
+		t.Syscalls.InspectSyscall(pid, threadID, uint32(info.number), info.arguments)
+	}
 }
 
 // getEventMessage returns 0 if SIGKILL has resumed the tracee.

@@ -1,0 +1,267 @@
+package sandbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+// This is the node's side of the rule on damaged inputs. The runner reports what a task has read (input_reads.go), and
+// the node checks that much of each compressed file. See journal/damaged-inputs.md.
+
+const (
+	// earlyCheckDelay is how long a task runs before the check of its files starts beside it. A shorter one needs little of it.
+	earlyCheckDelay = 250 * time.Millisecond
+	// minAlwaysObservedBytes is the size from which the reads of an intact file are observed too, for Report.InputReads.
+	minAlwaysObservedBytes = 64 << 20
+)
+
+// checkedFiles has the compressed files whose reads are observed, by their paths in the sandbox. An empty file has nil.
+type checkedFiles map[string]*inputcheck.File
+
+// isEmptyCompressedFile reports whether a file's name promises a format of which it has nothing.
+func isEmptyCompressedFile(name string, size int) bool {
+	return size == 0 && slices.Contains([]string{".gz", ".bz2", ".xz", ".zst"}, path.Ext(name))
+}
+
+// addFiles adds the files that a task sees in directory.
+func (c checkedFiles) addFiles(directory string, files []File) (err error) {
+	for _, file := range files {
+		checked := inputcheck.NewFile(file.Data)
+		if file.Path != "" {
+			if checked, err = inputcheck.OpenFile(file.Path); err != nil {
+				return fmt.Errorf("open %s for its check: %w", file.Name, err)
+			}
+		}
+		if checked != nil && checked.IsKnownIntact() && checked.GetSize() < minAlwaysObservedBytes {
+			checked.Close()
+		} else if checked != nil || file.Path == "" && isEmptyCompressedFile(file.Name, len(file.Data)) {
+			c[directory+"/"+file.Name] = checked
+		}
+	}
+	return nil
+}
+
+// checkAll checks one file after another. A task that needs a result meets any error itself.
+func (c checkedFiles) checkAll(ctx context.Context) {
+	for _, path := range slices.Sorted(maps.Keys(c)) {
+		if file := c[path]; file != nil && ctx.Err() == nil {
+			_, _ = file.CheckAll(ctx)
+		}
+	}
+}
+
+func (c checkedFiles) close() {
+	for _, file := range c {
+		if file != nil {
+			file.Close()
+		}
+	}
+}
+
+// assetCheck checks all compressed assets of a job at its start, since the fast paths cannot run until they are known to be intact.
+type assetCheck struct {
+	files checkedFiles
+	stop  context.CancelFunc
+
+	mutex sync.Mutex
+	// uncertainPaths is replaced, never changed.
+	uncertainPaths []string
+}
+
+func startAssetCheck(assets []File) (*assetCheck, error) {
+	c := &assetCheck{files: checkedFiles{}}
+	if err := c.files.addFiles(workPath, assets); err != nil {
+		c.files.close()
+		return nil, err
+	}
+	var ctx context.Context
+	ctx, c.stop = context.WithCancel(context.Background())
+	c.uncertainPaths = slices.Collect(maps.Keys(c.files))
+	go func() {
+		c.files.checkAll(ctx)
+		<-ctx.Done()
+		c.files.close()
+	}()
+	return c, nil
+}
+
+// listUncertainPaths returns the assets that are damaged or not yet checked. c may be nil.
+func (c *assetCheck) listUncertainPaths() []string {
+	if c == nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.uncertainPaths = slices.DeleteFunc(slices.Clone(c.uncertainPaths), func(path string) bool {
+		return c.files[path] != nil && c.files[path].IsKnownIntact()
+	})
+	return c.uncertainPaths
+}
+
+// close accepts a nil c.
+func (c *assetCheck) close() {
+	if c != nil {
+		c.stop()
+	}
+}
+
+// inputCheck applies the rule to one request.
+type inputCheck struct {
+	files  checkedFiles
+	assets *assetCheck
+	stdin  *inputcheck.Stream
+	// stopEarlyCheck, if set, returns when the check beside the task no longer uses files.
+	stopEarlyCheck func()
+}
+
+// startInputCheck sets request.ObservedPaths. task.Input and task.Sidecars have their final names.
+func (s *Sandbox) startInputCheck(ctx context.Context, request *sandboxpb.Request, task Task) (*inputCheck, error) {
+	c := &inputCheck{files: checkedFiles{}}
+	if s.spec.AllowsDamagedInputs || task.Shell != nil {
+		return c, nil
+	}
+	c.assets, c.stdin = s.spec.JobFiles.assetCheck, task.StdinCheck
+	onDisk := task.InputTree
+	if task.Input != nil && request.Files == nil {
+		onDisk = append([]File{*task.Input}, task.Sidecars...)
+	}
+	if err := c.files.addFiles(inputPath, onDisk); err != nil {
+		c.close()
+		return nil, err
+	}
+	for _, path := range slices.AppendSeq(slices.Clip(c.assets.listUncertainPaths()), maps.Keys(c.files)) {
+		request.ObservedPaths = append(request.ObservedPaths, []byte(path))
+	}
+	if len(c.files) > 0 {
+		ctx, cancel := context.WithCancel(ctx)
+		var running sync.WaitGroup
+		running.Go(func() {
+			if wait.Sleep(ctx, earlyCheckDelay) == nil {
+				c.files.checkAll(ctx)
+			}
+		})
+		c.stopEarlyCheck = func() { cancel(); running.Wait() }
+	}
+	return c, nil
+}
+
+func (c *inputCheck) close() {
+	if c.stopEarlyCheck != nil {
+		c.stopEarlyCheck()
+	}
+	c.files.close()
+}
+
+// getInputReads returns the value of Report.InputReads.
+func (c *inputCheck) getInputReads(request *sandboxpb.Request, reply *sandboxpb.Reply) []inputcheck.Range {
+	path := inputPath + "/" + string(request.InputName)
+	// A link in the output directory is read after the task.
+	if c.files[path] == nil || reply.HasOutputFiles {
+		return nil
+	}
+	ranges := []inputcheck.Range{}
+	for _, reads := range reply.Reads {
+		if string(reads.Path) == path {
+			ranges = decodeAllRanges(reads)
+		}
+	}
+	return ranges
+}
+
+// checkInputs follows a command that has succeeded. It waits for at most the task's timeout.
+func (s *Sandbox) checkInputs(ctx context.Context, c *inputCheck, request *sandboxpb.Request) (*sandboxpb.Failure, error) {
+	reply := s.runner.lastReply
+	if len(reply.Reads) == 0 && c.stdin == nil {
+		return nil, nil
+	}
+	errTimeout := errors.New("the check has timed out")
+	ctx, cancel := context.WithTimeoutCause(ctx, s.spec.Limits.Timeout, errTimeout)
+	defer cancel()
+	defer context.AfterFunc(s.closing, cancel)()
+
+	finding, err := c.findDamage(ctx, request, reply, s.runner.lastStdinReadSize)
+	failure := &sandboxpb.Failure{Code: string(api.NonZeroExit), ExitCode: 1, Message: []byte(finding), Stderr: reply.Stderr}
+	switch {
+	case err != nil && errors.Is(context.Cause(ctx), errTimeout):
+		failure.Code, failure.ExitCode = string(api.Timeout), 0
+		failure.Message = fmt.Appendf(nil, "the check of the compressed data that the task has read exceeded the time limit of %v; "+
+			"raise --timeout, or use --allow-damaged-inputs", s.spec.Limits.Timeout)
+	case finding == "":
+		return nil, err
+	}
+	return failure, nil
+}
+
+// findDamage describes the first damage that the task has read and has not tested, or returns "".
+func (c *inputCheck) findDamage(ctx context.Context, request *sandboxpb.Request, reply *sandboxpb.Reply, stdinReadSize int64) (string, error) {
+	if c.stopEarlyCheck != nil {
+		c.stopEarlyCheck()
+	}
+	for _, inline := range request.Files {
+		_ = c.files.addFiles(inputPath, []File{{Name: string(inline.Name), Data: inline.Data}}) // Only a Path can fail.
+	}
+	for _, reads := range reply.Reads {
+		file := c.files[string(reads.Path)]
+		if c.assets != nil {
+			file = cmp.Or(file, c.assets.files[string(reads.Path)])
+		}
+		damage, err := findUntestedDamage(ctx, file, reads)
+		if err != nil {
+			return "", err
+		}
+		if damage != nil {
+			return fmt.Sprintf("the task has read %s, which %v", reads.Path, damage), nil
+		}
+	}
+	if c.stdin == nil || reply.HasTestedFailure {
+		return "", nil
+	}
+	damage, name, err := c.stdin.FindDamage(ctx, stdinReadSize)
+	if damage == nil {
+		return "", err
+	}
+	return fmt.Sprintf("the task has read %s from its stdin, which %v", name, damage), nil
+}
+
+// findUntestedDamage returns the damage of file if an untested process has met it, and no tested one. file is nil if it is empty.
+func findUntestedDamage(ctx context.Context, file *inputcheck.File, reads *sandboxpb.FileReads) (*inputcheck.Damage, error) {
+	switch {
+	case len(reads.Untested) == 0, file == nil && len(reads.Tested) > 0:
+		return nil, nil
+	case file == nil:
+		return &inputcheck.Damage{Format: "empty", Reason: "the file has no header"}, nil
+	}
+	damage, evidence, err := file.FindDamage(ctx, decodeAllRanges(reads))
+	hasMetDamage := func(bounds []int64) bool {
+		return slices.ContainsFunc(decodeRanges(bounds), func(read inputcheck.Range) bool {
+			return read.Start < evidence.End && evidence.Start < read.End
+		})
+	}
+	if !hasMetDamage(reads.Untested) || hasMetDamage(reads.Tested) {
+		return nil, err
+	}
+	return damage, err
+}
+
+func decodeAllRanges(reads *sandboxpb.FileReads) []inputcheck.Range {
+	return decodeRanges(slices.Concat(reads.Tested, reads.Checked, reads.Untested))
+}
+
+func decodeRanges(bounds []int64) (ranges []inputcheck.Range) {
+	for pair := range slices.Chunk(bounds, 2) {
+		ranges = append(ranges, inputcheck.Range{Start: pair[0], End: pair[1]})
+	}
+	return ranges
+}

@@ -1,0 +1,169 @@
+package sandbox
+
+import (
+	"fmt"
+	"maps"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
+	"github.com/mobula-store/mobula/internal/job/sandbox/filter"
+	"github.com/mobula-store/mobula/internal/job/sandbox/reads"
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/shell"
+)
+
+// This is the runner's side of the rule on damaged inputs (damaged_inputs.go). It checks the files in memory before the task
+// starts. If any file may be damaged, the task takes no fast path, and the runner observes what each process reads.
+
+const (
+	// maxReaderCount bounds the pairs of a file and a process that are told apart. Further processes count as untested.
+	maxReaderCount = 1 << 14
+	// maxRangeCount bounds the ranges of one such pair. Beyond it, the bytes between them count as read.
+	maxRangeCount = 1 << 12
+)
+
+type readerKey struct {
+	path string
+	// process is nil if the reader is unknown.
+	process *shell.Process
+	// stdoutName is what /proc calls the stdout of the process.
+	stdoutName string
+}
+
+// readObserver is the trace.SyscallObserver of a task.
+type readObserver struct {
+	*reads.Observer
+	// checker is set before the first process starts.
+	checker *shell.Checker
+	ranges  map[readerKey][]inputcheck.Range
+	// pipeReaders has the processes that have ended with a pipe as their stdin, by its name in /proc.
+	pipeReaders     map[string][]*shell.Process
+	pipeReaderCount int
+}
+
+func newReadObserver(paths []string) *readObserver {
+	o := &readObserver{ranges: map[readerKey][]inputcheck.Range{}, pipeReaders: map[string][]*shell.Process{}}
+	o.Observer = reads.NewObserver(paths, o.recordRead)
+	return o
+}
+
+func readDescriptorName(pid, descriptor int) string {
+	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", pid, descriptor))
+	return name
+}
+
+// InspectExit adds to the method of reads.Observer.
+func (o *readObserver) InspectExit(pid, threadID int) {
+	o.Observer.InspectExit(pid, threadID)
+	name, process := readDescriptorName(threadID, 0), o.checker.GetProcess(pid)
+	if strings.HasPrefix(name, "pipe:") && process != nil && o.pipeReaderCount < maxReaderCount {
+		o.pipeReaders[name], o.pipeReaderCount = append(o.pipeReaders[name], process), o.pipeReaderCount+1
+	}
+}
+
+// prepareObservation sets e.readObserver, unless each compressed file of the task is intact.
+func (e *execution) prepareObservation() {
+	// Only a task whose files are intact takes a fast path, after which it may run again.
+	if e.setup.AllowsDamagedInputs || e.request.Shell != nil || e.isRerun {
+		return
+	}
+	var paths []string
+	for _, path := range e.request.ObservedPaths {
+		paths = append(paths, string(path))
+	}
+	for index, file := range e.request.Files {
+		if index == 0 && e.decodeInput(file.Data) {
+			continue
+		}
+		if damage, err := inputcheck.CheckSmall(file.Data); damage != nil || err != nil || isEmptyCompressedFile(string(file.Name), len(file.Data)) {
+			paths = append(paths, inputPath+"/"+string(file.Name))
+		}
+	}
+	if len(paths) > 0 {
+		e.readObserver = newReadObserver(paths)
+	}
+}
+
+// decodeInput reports whether data is intact gzip that the filter accepts. It keeps the output for that filter.
+func (e *execution) decodeInput(data []byte) bool {
+	format := inputcheck.DetectFormat(data)
+	if format == inputcheck.Gzip || format == inputcheck.BGZF && inputcheck.HasBGZFStructure(data) {
+		e.decodedInput, e.hasDecodedInput = filter.DecodeGzip(e.decodedInput, data)
+	}
+	return e.hasDecodedInput
+}
+
+func (o *readObserver) recordRead(read reads.Read) {
+	if read.Start == read.End && !isDecompressorOfGrep(read.PID) {
+		return
+	}
+	key := readerKey{read.Path, o.checker.GetProcess(read.PID), readDescriptorName(read.PID, 1)}
+	if o.ranges[key] == nil && len(o.ranges) >= maxReaderCount {
+		key = readerKey{path: read.Path}
+	}
+	ranges := append(o.ranges[key], inputcheck.Range{Start: read.Start, End: read.End})
+	if len(ranges) > 2*maxRangeCount {
+		ranges = limitRanges(ranges)
+	}
+	o.ranges[key] = ranges
+}
+
+// limitRanges returns at most maxRangeCount ranges that cover ranges.
+func limitRanges(ranges []inputcheck.Range) []inputcheck.Range {
+	if ranges = inputcheck.MergeRanges(ranges); len(ranges) > maxRangeCount {
+		ranges[maxRangeCount-1].End = ranges[len(ranges)-1].End
+		return ranges[:maxRangeCount]
+	}
+	return ranges
+}
+
+// isDecompressorOfGrep reports whether zgrep or a similar script has started pid. Those pass -f without their user's
+// request, with which a decompressor accepts an empty file.
+func isDecompressorOfGrep(pid int) bool {
+	readName := func(pid int64) string {
+		name, _ := os.ReadFile("/proc/" + strconv.FormatInt(pid, 10) + "/comm")
+		return strings.TrimSuffix(string(name), "\n")
+	}
+	parentPID := parseField(new(procBuffer).read("/proc/"+strconv.Itoa(pid)+"/status"), "\nPPid:")
+	return shell.IsDecompressor(readName(int64(pid))) && strings.HasSuffix(readName(parentPID), "grep")
+}
+
+// listReads follows the checker's Finish.
+func (o *readObserver) listReads() (listed []*sandboxpb.FileReads) {
+	type fileRanges struct{ tested, checked, untested []inputcheck.Range }
+	files := map[string]fileRanges{}
+	for key, ranges := range o.ranges {
+		file := files[key.path]
+		// In cat | gzip -t, the data reaches the process that counts through a pipe.
+		readers := slices.Clip(o.pipeReaders[key.stdoutName])
+		if key.process != nil {
+			readers = append(readers, key.process)
+		}
+		switch {
+		case slices.ContainsFunc(readers, (*shell.Process).HasTestedFailure):
+			file.tested = append(file.tested, ranges...)
+		case slices.ContainsFunc(readers, (*shell.Process).OnlyChecksInput):
+			file.checked = append(file.checked, ranges...)
+		default:
+			file.untested = append(file.untested, ranges...)
+		}
+		files[key.path] = file
+	}
+	for _, path := range slices.Sorted(maps.Keys(files)) {
+		file := files[path]
+		listed = append(listed, &sandboxpb.FileReads{
+			Path: []byte(path), Tested: encodeRanges(file.tested), Checked: encodeRanges(file.checked), Untested: encodeRanges(file.untested),
+		})
+	}
+	return listed
+}
+
+func encodeRanges(ranges []inputcheck.Range) (bounds []int64) {
+	for _, read := range limitRanges(ranges) {
+		bounds = append(bounds, read.Start, read.End)
+	}
+	return bounds
+}

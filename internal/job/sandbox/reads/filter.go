@@ -1,0 +1,58 @@
+package reads
+
+import (
+	"runtime"
+	"slices"
+	"sync"
+	"unsafe"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// Offsets in struct seccomp_data. An argument's low half comes first.
+const numberOffset, argumentsOffset = 0, 16
+
+// dup2Number is SYS_DUP2, which arm64 lacks.
+var dup2Number = map[string]uint32{"amd64": 33, "arm64": unix.SYS_DUP3}[runtime.GOARCH]
+
+// GetFilter returns the seccomp filter that stops a tracee for Observer.InspectSyscall. Without a tracer those calls fail.
+var GetFilter = sync.OnceValue(func() *unix.SockFprog {
+	instructions, err := bpf.Assemble(buildFilter())
+	if err != nil {
+		panic(err)
+	}
+	return &unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))}
+})
+
+// buildFilter leaves the architecture to the sandbox's own filter, whose refusals take precedence.
+func buildFilter() []bpf.Instruction {
+	allow, stop := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}, bpf.RetConstant{Val: unix.SECCOMP_RET_TRACE}
+	loadArgument := func(index, half uint32) bpf.Instruction {
+		return bpf.LoadAbsolute{Off: argumentsOffset + 8*index + 4*half, Size: 4}
+	}
+	stopUnlessEqual := func(index, half, value uint32) []bpf.Instruction {
+		return []bpf.Instruction{loadArgument(index, half), bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipTrue: 1}, stop}
+	}
+	stopUnlessZero := func(index uint32) []bpf.Instruction {
+		return slices.Concat(stopUnlessEqual(index, 0, 0), stopUnlessEqual(index, 1, 0))
+	}
+	program := []bpf.Instruction{bpf.LoadAbsolute{Off: numberOffset, Size: 4}}
+	addRule := func(number uint32, tests ...bpf.Instruction) {
+		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: number, SkipFalse: uint8(len(tests) + 1)})
+		program = append(append(program, tests...), allow)
+	}
+	for _, number := range []uint32{
+		unix.SYS_CLOSE, unix.SYS_CLOSE_RANGE, dup2Number, unix.SYS_DUP3, unix.SYS_EXECVE, unix.SYS_EXECVEAT,
+		unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_IO_SUBMIT,
+	} {
+		addRule(number, stop)
+	}
+	addRule(unix.SYS_LSEEK, slices.Concat(stopUnlessZero(1), stopUnlessEqual(2, 0, unix.SEEK_CUR))...)
+	addRule(unix.SYS_SENDFILE, stopUnlessZero(2)...)
+	addRule(unix.SYS_SPLICE, stopUnlessZero(1)...)
+	addRule(unix.SYS_COPY_FILE_RANGE, stopUnlessZero(1)...)
+	// The dynamic linker maps libraries with MAP_DENYWRITE.
+	addRule(unix.SYS_MMAP, loadArgument(3, 0), bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.MAP_ANONYMOUS | unix.MAP_DENYWRITE, SkipTrue: 1}, stop)
+	return append(program, allow)
+}
