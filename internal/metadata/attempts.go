@@ -8,6 +8,7 @@ import (
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/retry"
 )
 
 // AdmissionInterval separates the calls of AdmitAttempt for an attempt that is still running.
@@ -69,13 +70,17 @@ func encodeAttempt(attempt *invocation.Attempt) *metadatapb.Attempt {
 
 // sendAttempt is sendMutation under the attempt of ctx, if there is one.
 func (c *Client) sendAttempt(ctx context.Context, ticket *Ticket, mutation *metadatapb.Mutation, mode delivery) (*metadatapb.Outcome, error) {
-	for {
+	for backoff := (retry.Backoff{}); ; {
 		if err := c.attachAttempt(ctx, ticket.ID.Shard, mutation); err != nil {
 			return nil, err
 		}
 		switch outcome, err := c.sendMutation(ctx, ticket, mutation, mode); outcome.GetCode() {
 		case metadatapb.Code_CODE_LATE:
 			// The reply has corrected the estimate of the shard's time, and attachAttempt checks the client again.
+		case metadatapb.Code_CODE_KEY_RESERVED:
+			if backoff.Wait(ctx) != nil {
+				return outcome, errKeyReserved
+			}
 		case metadatapb.Code_CODE_ALREADY_APPLIED:
 			return outcome, &AlreadyAppliedError{outcome.Object}
 		default:

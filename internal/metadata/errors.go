@@ -48,6 +48,8 @@ var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_STALE_BUCKET:        ErrStaleBucket,
 	metadatapb.Code_CODE_STALE_PLACEMENT:     ErrStalePlacement,
 	metadatapb.Code_CODE_LATE:                errLate,
+	metadatapb.Code_CODE_KEY_RESERVED:        errKeyReserved,
+	metadatapb.Code_CODE_KEY_HELD:            ErrKeyHeld,
 	metadatapb.Code_CODE_OVERTAKEN:           ErrOvertaken,
 	metadatapb.Code_CODE_OVERLOADED:          errTooManyDeferred,
 	metadatapb.Code_CODE_SEQUENCE_CLOSED:     ErrTicketExpired,

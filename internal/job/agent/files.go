@@ -93,7 +93,11 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	}
 	files := make([]*jobpb.OutputFile, len(e.files))
 	err := transferFiles(t.ctx, len(files), func(ctx context.Context, index int) (err error) {
-		files[index], err = e.agent.stageFile(ctx, t, e.files[index], e.fileChecksums[index])
+		file := e.files[index]
+		stage := func(content *io.SectionReader) (*jobpb.OutputFile, error) {
+			return publish.StageFile(ctx, e.agent.config.Objects, e.plan, &t.task, file.Name, content)
+		}
+		files[index], err = e.agent.stageFile(ctx, t.job, file, e.fileChecksums[index], stage)
 		return err
 	})
 	if t.stagedFiles = append(files, t.stagedFiles...); err != nil {
@@ -104,11 +108,13 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	return nil
 }
 
-// stageFile stores one named file. If the stored bytes lack expectedChecksum, it returns the staged file, for its deletion, and an error.
-func (a *Agent) stageFile(ctx context.Context, t *attempt, file sandbox.File, expectedChecksum uint64) (staged *jobpb.OutputFile, err error) {
-	err = a.retryStore(ctx, t.job, func() error {
+// stageFile stores one file with stage. If the stored bytes lack expectedChecksum, it returns the staged file, for its deletion, and an error.
+func (a *Agent) stageFile(
+	ctx context.Context, j *jobState, file sandbox.File, expectedChecksum uint64, stage func(*io.SectionReader) (*jobpb.OutputFile, error),
+) (staged *jobpb.OutputFile, err error) {
+	err = a.retryStore(ctx, j, func() error {
 		return readFile(file, func(content *io.SectionReader) (err error) {
-			staged, err = publish.StageFile(ctx, a.config.Objects, t.job.plan, t.task.Stage, file.Name, content, content.Size())
+			staged, err = stage(content)
 			return err
 		})
 	})
@@ -163,7 +169,7 @@ func (a *Agent) reuseResult(t *attempt, output io.Writer) (*jobpb.Result, error)
 	t.stagedFiles = make([]*jobpb.OutputFile, len(result.Files))
 	err := transferFiles(t.ctx, len(result.Files), func(ctx context.Context, index int) (err error) {
 		names[index] = result.Files[index].Name
-		t.stagedFiles[index], err = publish.ReuseFile(ctx, a.config.Objects, t.job.plan, reused, index)
+		t.stagedFiles[index], err = publish.ReuseFile(ctx, a.config.Objects, t.job.plan, &t.task, index)
 		return err
 	})
 	if result.Files = t.stagedFiles; err == nil {

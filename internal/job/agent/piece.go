@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/split"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -213,7 +214,9 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 		err = a.awaitVerification(ctx, j)
 	}
 	if file := output.getFile("stdout"); err == nil && file.Path != "" {
-		response.StagedOutput, err = a.stageFile(ctx, &attempt{job: j}, file, output.checksum)
+		response.StagedOutput, err = a.stageFile(ctx, j, file, output.checksum, func(content *io.SectionReader) (*jobpb.OutputFile, error) {
+			return publish.StagePieceOutput(ctx, a.config.Objects, j.plan, content)
+		})
 	} else {
 		response.Output = file.Data
 	}

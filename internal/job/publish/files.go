@@ -1,5 +1,9 @@
 package publish
 
+// A task's named files take three steps. Its node stages them as hidden objects, and lists them in its result. The scheduler
+// reserves their keys and commits the result, or a failure if they conflict. Then it links them, as does any successor.
+// So only the attempt that counts ever has a visible file. See shard/reservations.go and journal/file-reservations.md.
+
 import (
 	"cmp"
 	"context"
@@ -96,19 +100,50 @@ func CheckFileNames(plan *jobpb.Plan, task *jobpb.Task, names []string) *jobpb.F
 	return nil
 }
 
-// StageFile stores content in both sites as a hidden object, which no other attempt names.
-func StageFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, stage uint32, name string, content io.Reader, size int64) (*jobpb.OutputFile, error) {
-	file := &jobpb.OutputFile{Name: name, StagedId: rand.Text()[:stagedIDLength]}
-	staged := getStagedLocation(plan, stage, file)
-	writer := objects.NewWriter(ctx, staged.Bucket, staged.Key, object.WriteOptions{SizeHint: size, LocalCopy: true})
+// newStagedFile returns a file whose staged object, which no other attempt names, lies in the shard of the file's key.
+func newStagedFile(objects *object.Service, plan *jobpb.Plan, task *jobpb.Task, name string) (*jobpb.OutputFile, object.Destination) {
+	computeShard := func(at FileLocation) uint32 { return objects.Metadata.ComputeShard(at.Bucket.Id, at.Key) }
+	file, rowKey := &jobpb.OutputFile{Name: name}, jobplan.GetRowKey(plan, task)
+	for {
+		file.StagedId = generateStagedID()
+		target := GetFileLocation(plan, task.Stage, rowKey, file)
+		if computeShard(getStagedLocation(plan, task.Stage, file)) == computeShard(target) {
+			return file, object.Destination(target)
+		}
+	}
+}
+
+func generateStagedID() string { return rand.Text()[:stagedIDLength] }
+
+// StageFile stores content, a named file of task, in both sites as a hidden object.
+func StageFile(
+	ctx context.Context, objects *object.Service, plan *jobpb.Plan, task *jobpb.Task, name string, content *io.SectionReader,
+) (*jobpb.OutputFile, error) {
+	file, destination := newStagedFile(objects, plan, task, name)
+	return file, writeStagedObject(ctx, objects, getStagedLocation(plan, task.Stage, file), destination, file, content)
+}
+
+// StagePieceOutput stores the stdout of a piece as a hidden object that is never published.
+func StagePieceOutput(ctx context.Context, objects *object.Service, plan *jobpb.Plan, content *io.SectionReader) (*jobpb.OutputFile, error) {
+	file := &jobpb.OutputFile{StagedId: generateStagedID()}
+	return file, writeStagedObject(ctx, objects, getStagedLocation(plan, 0, file), object.Destination{}, file, content)
+}
+
+// writeStagedObject sets the size and the checksum of file.
+func writeStagedObject(
+	ctx context.Context, objects *object.Service, staged FileLocation, destination object.Destination,
+	file *jobpb.OutputFile, content *io.SectionReader,
+) error {
+	options := object.WriteOptions{SizeHint: content.Size(), LocalCopy: true, Destination: destination}
+	writer := objects.NewWriter(ctx, staged.Bucket, staged.Key, options)
 	defer writer.Close()
 	if _, err := writer.ReadFrom(content); err != nil {
-		return nil, err
+		return err
 	}
 	digest := writer.Finish()
 	file.Size, file.Checksum = digest.Size, digest.Checksum
 	_, err := writer.CommitObject(nil, nil)
-	return file, err
+	return err
 }
 
 // DeleteStagedFile deletes a file that no committed result needs any more.
@@ -122,20 +157,22 @@ func CopyStagedFile(ctx context.Context, objects *object.Service, plan *jobpb.Pl
 	return fileSource{getStagedLocation(plan, stage, file), file}.copyTo(ctx, objects, output)
 }
 
-// ReuseFile returns the file with this index of a reused result as a file of plan. It fails unless the file is intact.
-func ReuseFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, reused *jobpb.ReusedOutput, index int) (*jobpb.OutputFile, error) {
+// ReuseFile returns the file with this index of task.Reused as a file of task. It fails unless the file is intact.
+func ReuseFile(ctx context.Context, objects *object.Service, plan *jobpb.Plan, task *jobpb.Task, index int) (*jobpb.OutputFile, error) {
+	reused := task.Reused
 	previous := reused.Result.Files[index]
 	source := fileSource{FileLocation{reused.FileBucket, reused.FileKeys[index]}, previous}
-	file := &jobpb.OutputFile{Name: previous.Name, Size: previous.Size, Checksum: previous.Checksum}
-	if plan.PublishBucket.GetId() == source.Bucket.Id && plan.PublishPrefix+file.Name == source.Key {
+	if plan.PublishBucket.GetId() == source.Bucket.Id && plan.PublishPrefix+previous.Name == source.Key {
 		stored, err := source.LocateBlob(ctx, objects)
 		if err == nil {
 			err = source.probeCopies(ctx, objects, stored, 1)
 		}
-		return file, err
+		return &jobpb.OutputFile{Name: previous.Name, Size: previous.Size, Checksum: previous.Checksum}, err
 	}
-	file.StagedId = rand.Text()[:stagedIDLength]
-	return file, source.linkTo(ctx, objects, getStagedLocation(plan, 0, file), nil, nil)
+	file, destination := newStagedFile(objects, plan, task, previous.Name)
+	file.Size, file.Checksum = previous.Size, previous.Checksum
+	staged := getStagedLocation(plan, 0, file)
+	return file, source.copyObject(ctx, objects, object.CopyRequest{Bucket: staged.Bucket, Key: staged.Key, Destination: destination}, nil)
 }
 
 // fileSource is an object that must hold a file's bytes. Published files are copied, so they are identified by content.
@@ -177,17 +214,16 @@ func (s fileSource) copyTo(ctx context.Context, objects *object.Service, output 
 	return shuffle.CopyExtent(ctx, objects, shuffle.Extent{Blob: source, Length: source.GetSize(), Source: s}, output)
 }
 
-// linkTo copies the object on its own nodes, where large files are hard links. It fails with ErrUnavailable if the bytes are lost.
-func (s fileSource) linkTo(ctx context.Context, objects *object.Service, target FileLocation, attributes *metadatapb.Attributes, condition *metadatapb.Condition) error {
-	_, err := objects.CopyObject(ctx, object.CopyRequest{
-		SourceBucket: s.Bucket, SourceKey: s.Key, Bucket: target.Bucket, Key: target.Key, Condition: condition,
-		Prepare: func(stored *metadatapb.Object) (*metadatapb.Attributes, error) {
-			if !holdsFile(stored, s.file) {
-				return nil, s.newChangedError()
-			}
-			return attributes, nil
-		},
-	})
+// copyObject copies the object on its own nodes, where large files are hard links. It fails with ErrUnavailable if the bytes are lost.
+func (s fileSource) copyObject(ctx context.Context, objects *object.Service, request object.CopyRequest, attributes *metadatapb.Attributes) error {
+	request.SourceBucket, request.SourceKey = s.Bucket, s.Key
+	request.Prepare = func(stored *metadatapb.Object) (*metadatapb.Attributes, error) {
+		if !holdsFile(stored, s.file) {
+			return nil, s.newChangedError()
+		}
+		return attributes, nil
+	}
+	_, err := objects.CopyObject(ctx, request)
 	if !rpc.IsTransient(err) {
 		return err
 	}

@@ -2,7 +2,6 @@ package publish
 
 import (
 	"context"
-	"crypto/rand"
 	"io"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -18,20 +17,12 @@ func GetInitLocation(plan *jobpb.Plan, archive *jobpb.OutputFile) FileLocation {
 
 // StageInitArchive stores content in both sites, at a key that no other attempt names.
 func StageInitArchive(ctx context.Context, objects *object.Service, plan *jobpb.Plan, content *io.SectionReader) (*jobpb.OutputFile, error) {
-	archive := &jobpb.OutputFile{StagedId: rand.Text()[:stagedIDLength]}
-	location := GetInitLocation(plan, archive)
-	writer := objects.NewWriter(ctx, location.Bucket, location.Key, object.WriteOptions{SizeHint: content.Size(), LocalCopy: true})
-	defer writer.Close()
-	if _, err := writer.ReadFrom(content); err != nil {
-		return nil, err
-	}
-	digest := writer.Finish()
-	archive.Size, archive.Checksum = digest.Size, digest.Checksum
-	_, err := writer.CommitObject(nil, nil)
-	return archive, err
+	archive := &jobpb.OutputFile{StagedId: generateStagedID()}
+	return archive, writeStagedObject(ctx, objects, GetInitLocation(plan, archive), object.Destination{}, archive, content)
 }
 
 // CopyInitArchive gives plan the archive of an earlier job, under the same ID. It fails unless that is intact.
 func CopyInitArchive(ctx context.Context, objects *object.Service, plan, earlier *jobpb.Plan, archive *jobpb.OutputFile) error {
-	return fileSource{GetInitLocation(earlier, archive), archive}.linkTo(ctx, objects, GetInitLocation(plan, archive), nil, nil)
+	source, target := fileSource{GetInitLocation(earlier, archive), archive}, GetInitLocation(plan, archive)
+	return source.copyObject(ctx, objects, object.CopyRequest{Bucket: target.Bucket, Key: target.Key}, nil)
 }

@@ -1,87 +1,161 @@
 package publish
 
+// A task that runs again may write other names than before. Its earlier files would then be duplicates.
+
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// DeleteReplacedFiles follows a stage of a retry. It deletes the files that a successful task published in
-// a failed or cancelled job over the same snapshot, and no longer has. Their names may differ between runs, so they would be duplicates.
+// earlierJob is a job whose files this one replaces.
+type earlierJob struct {
+	id string
+	// isReused is set with --reuse and --overwrite, and otherwise the job is a predecessor of this retry.
+	isReused bool
+}
+
+// DeleteReplacedFiles follows a stage. It deletes the files that a successful task has published in an earlier job, and no longer has.
+// Those jobs are a retry's predecessors and, with --overwrite, the reused job.
 func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error {
-	if p.plan.PublishBucket == nil || p.pinOwnerID == "" {
+	if p.plan.PublishBucket == nil {
 		return nil
 	}
-	var predecessorIDs []string
-	if err := p.retry(func() (err error) { predecessorIDs, err = p.listPredecessors(ctx); return err }); err != nil {
+	var earlierJobs []earlierJob
+	if err := p.retry(func() error {
+		predecessors, err := p.listPredecessors(ctx)
+		reused, reusedErr := p.listReusedJobs(ctx, stage)
+		earlierJobs = append(predecessors, reused...)
+		return cmp.Or(err, reusedErr)
+	}); err != nil || len(earlierJobs) == 0 {
 		return err
 	}
-	visitResults := func(jobID string, visit func(rowKey []byte, result *jobpb.Result) error) error {
-		return p.retry(func() error {
-			return shuffle.ScanRows(ctx, p.objects.Metadata, jobID, stage, false, func(rows []*metadatapb.TaskResult) error {
-				for _, row := range rows {
-					result, err := jobresult.DecodeResult(row)
-					if err == nil && !row.Failed {
-						err = visit(row.Task, result)
-					}
-					if err != nil {
-						return err
-					}
-				}
-				return nil
-			})
-		})
-	}
 	hasSucceeded, isCurrent := map[string]bool{}, map[string]bool{}
-	err := visitResults(p.plan.Id, func(rowKey []byte, result *jobpb.Result) error {
-		hasSucceeded[string(rowKey)] = true
-		for _, file := range result.Files {
-			isCurrent[file.Name] = true
+	err := p.visitResults(ctx, p.plan.Id, stage, func(publications []*Publication) error {
+		for _, publication := range publications {
+			hasSucceeded[publication.getTaskName()] = true
+			for _, file := range publication.files {
+				isCurrent[file.Name] = true
+			}
 		}
 		return nil
 	})
-	for _, id := range predecessorIDs {
+	for _, earlier := range earlierJobs {
 		if err != nil {
 			break
 		}
-		err = visitResults(id, func(rowKey []byte, result *jobpb.Result) error {
-			replaced := Publication{Publisher: p, stage: stage, rowKey: rowKey}
-			for _, file := range result.Files {
-				if hasSucceeded[string(rowKey)] && !isCurrent[file.Name] {
-					replaced.files = append(replaced.files, file)
-				}
-			}
-			return replaced.visitFiles(ctx, maxConcurrentFileCount, func(file *jobpb.OutputFile, target FileLocation) error {
-				return p.deleteFile(ctx, target, func(stored *metadatapb.Object) bool {
-					origin := stored.Attributes.GetProvenance()
-					return holdsFile(stored, file) && origin.GetJobId() == id && !origin.IsShared
-				})
+		err = p.visitResults(ctx, earlier.id, stage, func(publications []*Publication) error {
+			replaced := slices.DeleteFunc(listFiles(publications), func(file *targetFile) bool {
+				return !hasSucceeded[file.publication.getTaskName()] || isCurrent[file.Name]
 			})
+			return p.visitFiles(ctx, replaced, func(file *targetFile) error { return p.deleteReplacedFile(ctx, earlier, file) })
 		})
 	}
 	return err
 }
 
-// listPredecessors returns none if another job over the snapshot is running or has succeeded, because it may have reused their files in place.
-// Only a retry that format version 2 started can have such a sibling; see checkFileUsers.
-func (p *Publisher) listPredecessors(ctx context.Context) (predecessorIDs []string, _ error) {
+// getTaskName identifies the publication's task within its stage, in any job.
+func (p *Publication) getTaskName() string { return cmp.Or(p.provenance.InputUrl, string(p.rowKey)) }
+
+// visitResults streams the successful results of a job's stage, as publications of this job.
+func (p *Publisher) visitResults(ctx context.Context, jobID string, stage uint32, visit func([]*Publication) error) error {
+	return p.retry(func() error {
+		return shuffle.ScanRows(ctx, p.objects.Metadata, jobID, stage, false, func(rows []*metadatapb.TaskResult) error {
+			var publications []*Publication
+			for _, row := range rows {
+				result, err := jobresult.DecodeResult(row)
+				if err != nil {
+					return err
+				}
+				if !row.Failed {
+					publications = append(publications, p.newPublication(stage, row.Task, result))
+				}
+			}
+			return visit(publications)
+		})
+	})
+}
+
+// deleteReplacedFile deletes the version that the earlier job's result lists, and never a later one.
+func (p *Publisher) deleteReplacedFile(ctx context.Context, earlier earlierJob, file *targetFile) error {
+	stored, err := findObject(ctx, p.objects, file.FileLocation)
+	origin := stored.GetAttributes().GetProvenance()
+	isReplaced := origin.GetJobId() == earlier.id && !origin.GetIsShared()
+	if earlier.isReused {
+		// A file that was reused in place has the provenance of a still earlier job.
+		isReplaced = origin.GetInputUrl() == file.publication.provenance.InputUrl
+	}
+	if isReplaced && holdsFile(stored, file.OutputFile) {
+		// The epoch keeps a superseded scheduler from deleting anything.
+		condition := &metadatapb.Condition{SourceBlobId: stored.Blob.Id, JobId: p.plan.Id, JobEpoch: p.epoch}
+		condition.Etag = stored.FormatETag()
+		err = p.objects.DeleteObject(ctx, file.Bucket, file.Key, condition)
+	}
+	hasChanged := errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrPreconditionFailed)
+	if hasChanged || shuffle.IsBucketDeleted(err) {
+		return nil
+	}
+	return err
+}
+
+// findRecord returns nil if the job does not exist.
+func (p *Publisher) findRecord(ctx context.Context, id string) (*jobpb.Record, error) {
+	record, err := job.GetRecord(ctx, p.objects.Metadata, id)
+	if errors.Is(err, metadata.ErrNoSuchJob) {
+		return nil, nil
+	}
+	return record, err
+}
+
+// listPredecessors returns none if another job over the snapshot is running or has succeeded, because it may have
+// reused their files in place. Only a retry that format version 2 started can have such a sibling; see checkFileUsers.
+func (p *Publisher) listPredecessors(ctx context.Context) (predecessors []earlierJob, _ error) {
+	if p.pinOwnerID == "" {
+		return nil, nil
+	}
 	for ids := []string{p.pinOwnerID}; len(ids) > 0; ids = ids[1:] {
-		record, err := job.GetRecord(ctx, p.objects.Metadata, ids[0])
-		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
+		record, err := p.findRecord(ctx, ids[0])
+		if err != nil {
 			return nil, err
 		}
-		if state := record.GetState(); state == jobpb.State_STATE_FAILED || state == jobpb.State_STATE_CANCELLED {
-			predecessorIDs = append(predecessorIDs, ids[0])
+		if state := record.GetState(); hasEndedWithoutSuccess(record) {
+			predecessors = append(predecessors, earlierJob{id: ids[0]})
 		} else if ids[0] != p.plan.Id && (state == jobpb.State_STATE_RUNNING || state == jobpb.State_STATE_SUCCEEDED) {
 			return nil, nil
 		}
 		ids = append(ids, record.GetPinUserIds()...)
 	}
-	return predecessorIDs, nil
+	return predecessors, nil
+}
+
+// listReusedJobs returns the reused job if it has published under the same prefix. An input that failed in that job still
+// has the files of the job that it reused or retried, so the list goes back to one that has succeeded.
+func (p *Publisher) listReusedJobs(ctx context.Context, stage uint32) (reused []earlierJob, _ error) {
+	if !p.plan.Overwrites || stage > 0 || !jobplan.HasLeadingMap(p.plan) {
+		return nil, nil
+	}
+	for id := p.plan.ReusedJobId; id != ""; {
+		record, err := p.findRecord(ctx, id)
+		if err != nil {
+			return nil, err
+		}
+		plan := record.GetPlan()
+		if plan.GetPublishBucket().GetId() == p.plan.PublishBucket.Id && plan.PublishPrefix == p.plan.PublishPrefix {
+			reused = append(reused, earlierJob{id: id, isReused: true})
+		}
+		if !hasEndedWithoutSuccess(record) {
+			break
+		}
+		id = cmp.Or(record.RetryOfId, plan.GetReusedJobId())
+	}
+	return reused, nil
 }

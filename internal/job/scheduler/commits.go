@@ -4,7 +4,10 @@ package scheduler
 // counts once its batch is durable in both sites. While too many results wait, no task is assigned. See journal/bulk-commit.md.
 
 import (
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
 )
 
 const (
@@ -35,9 +38,10 @@ type commit struct {
 	// keeper, unless nil, retains the result until the attempt is revoked in session.
 	keeper  *node
 	session uint64
-	// The sender sets these two.
-	rowKey []byte
-	status commitStatus
+	// The sender sets these three. publication is nil unless the result has files to publish.
+	rowKey      []byte
+	publication *publish.Publication
+	status      commitStatus
 }
 
 func (c *commit) estimateSize() int { return max(len(c.outcome.GetResult()), len(c.task.payload)) }
@@ -132,8 +136,7 @@ func (m *machine) handleBatch(batch *commitBatch) {
 			m.counts.add(c.outcome)
 			m.stderr.Add(c.outcome)
 		} else {
-			m.retryCount++
-			m.startTask(c.task)
+			m.restartRejectedTask(c.task)
 		}
 	}
 	clear(batch.commits)
@@ -145,4 +148,15 @@ func (m *machine) handleBatch(batch *commitBatch) {
 			m.markDirty(n)
 		}
 	}
+}
+
+// restartRejectedTask runs a task again whose output or staged files were lost before the commit.
+func (m *machine) restartRejectedTask(t *task) {
+	m.retryCount++
+	if t.discardCount = min(t.discardCount+1, maxDiscardCount); t.discardCount < maxDiscardCount {
+		m.startTask(t)
+		return
+	}
+	m.failTask(t, jobplan.NewFailure(api.Internal,
+		"%d attempts ended in a fault of the system, the last with an output that was lost before its commit", maxDiscardCount))
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 var batchCounter = counter.Get("result_batches")
@@ -23,13 +22,12 @@ var batchCounter = counter.Get("result_batches")
 // sendBatch commits a batch of the stage's results, however long that takes, and returns it to the machine.
 func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
-	err := r.commitWithFiles(stage, batch, func() error {
+	err := r.commitWithFiles(stage, batch, func(batch *commitBatch) error {
 		return r.retryTransient(func() error {
-			err := r.commitResults(stage, batch)
-			if rpc.IsTransient(err) {
-				r.post(func() { r.machine.recordWaiting(fmt.Sprintf("the scheduler cannot commit an output: %v", err)) })
+			if err := r.commitResults(stage, batch); err != nil {
+				return fmt.Errorf("cannot commit an output: %w", err)
 			}
-			return err
+			return nil
 		})
 	})
 	switch {

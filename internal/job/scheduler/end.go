@@ -90,17 +90,15 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 	if err != nil {
 		return err
 	}
-	if record.Error, record.PublicationSum = r.publisher.GetFailure(), r.publisher.GetPublicationSum(); record.Error == "" {
-		if record.Error, err = service.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err != nil {
-			return err
-		}
+	record.PublicationSum = r.publisher.GetPublicationSum()
+	if record.Error, err = service.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err != nil {
+		return err
 	}
 	if abortReason != "" {
 		// The inputs can no longer be counted.
 		progress.InputCount = max(progress.InputCount, record.Progress.GetInputCount(), counts[0].Succeeded+counts[0].Failed)
 	}
 	markEnded(record, progress, counts)
-	r.publisher.MarkWithdrawnTasks(record)
 	if abortReason != "" {
 		record.State, record.Error = jobpb.State_STATE_FAILED, abortReason
 	}

@@ -1,93 +1,148 @@
 package scheduler
 
 import (
-	"golang.org/x/sync/errgroup"
+	"cmp"
+	"slices"
+	"time"
 
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/retry"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// maxConcurrentPublications bounds the results of one batch whose files are handled at once.
-const maxConcurrentPublications = 128
+// reservationRetryDelay is the mean wait of a batch in which a result's files could not be reserved yet.
+const reservationRetryDelay = 100 * time.Millisecond
 
-func runPublications(count int, handle func(index int) error) error {
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentPublications)
-	for index := range count {
-		group.Go(func() error { return handle(index) })
-	}
-	return group.Wait()
-}
-
-// commitWithFiles runs commitBatch between the reservation and the publication of the batch's files,
+// commitWithFiles runs commitResults between the reservation and the linking of the batch's files,
 // so a task counts as finished only when its files are visible. A result whose files conflict becomes a failure.
-func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitBatch func() error) error {
-	// The commit sorts the batch, so these are found by their outcomes.
-	var outcomes []*jobpb.Outcome
-	var positions []int
-	for position, c := range batch.commits {
-		if c.outcome.GetHasFiles() {
-			outcomes, positions = append(outcomes, c.outcome), append(positions, position)
+func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults func(*commitBatch) error) (err error) {
+	var publications []*publish.Publication
+	for index := range batch.commits {
+		c := &batch.commits[index]
+		if c.publication, err = r.newPublication(stage, c.outcome); err != nil {
+			return err
+		}
+		if c.publication != nil {
+			publications = append(publications, c.publication)
 		}
 	}
-	if len(outcomes) == 0 {
-		return commitBatch()
+	if len(publications) == 0 {
+		return commitResults(batch)
 	}
-	publications, hasFailed := make([]*publish.Publication, len(outcomes)), make([]bool, len(outcomes))
-	err := runPublications(len(outcomes), func(index int) (err error) {
-		var result metadatapb.NewResult
-		if err := result.UnmarshalVTUnsafe(outcomes[index].Result); err != nil {
-			return err
-		}
-		if publications[index], err = r.publisher.NewPublication(stage, result.Task, result.Body); publications[index] == nil {
-			return err
-		}
-		failure, err := publications[index].Reserve(r.ctx)
-		if failure == nil {
-			return err
-		}
-		if err := publications[index].Release(r.ctx); err != nil {
-			return err
-		}
-		hasFailed[index] = true
-		c := &batch.commits[positions[index]]
-		err = c.replaceResult(r.initial.Plan, failure)
-		outcomes[index] = c.outcome
-		return err
-	})
-	if err == nil {
-		err = commitBatch()
+	defer r.publisher.Abandon(publications)
+	ready, others, err := r.reserveFiles(batch.commits)
+	if err == nil && len(ready) > 0 {
+		err = commitResults(&commitBatch{shard: batch.shard, commits: ready})
 	}
 	if err != nil {
 		return err
 	}
-	isCommitted := map[*jobpb.Outcome]bool{}
-	for _, c := range batch.commits {
-		isCommitted[c.outcome] = c.status == commitDone
+	batch.commits = append(ready, others...)
+	if err := r.finishReservations(batch.commits); err != nil || !slices.ContainsFunc(others, commit.isBusy) {
+		return err
 	}
-	return runPublications(len(outcomes), func(index int) error {
-		switch publication := publications[index]; {
-		case publication == nil:
-			return nil
-		case hasFailed[index] && isCommitted[outcomes[index]]:
-			// Until now a successor could have adopted the attempt, so its files had to stay.
-			return publication.Discard(r.ctx)
-		case isCommitted[outcomes[index]]:
-			return publication.Publish(r.ctx)
-		default:
-			return publication.Release(r.ctx)
-		}
-	})
+	// The jitter separates two jobs that have each reserved some of the same keys.
+	return wait.Sleep(r.ctx, retry.AddJitter(reservationRetryDelay))
 }
 
-// finishPublications publishes the files of rows that an earlier scheduler committed.
+func (r *runner) newPublication(stage uint32, outcome *jobpb.Outcome) (*publish.Publication, error) {
+	if !outcome.GetHasFiles() {
+		return nil, nil
+	}
+	var result metadatapb.NewResult
+	if err := result.UnmarshalVTUnsafe(outcome.Result); err != nil {
+		return nil, err
+	}
+	return r.publisher.NewPublication(stage, result.Task, result.Body)
+}
+
+func (c commit) isBusy() bool { return c.status == commitBusy }
+
+func (c commit) publishesFiles() bool { return c.publication != nil && c.hasSucceeded() }
+
+// listPublications returns those of the commits that isSelected accepts.
+func listPublications(commits []commit, isSelected func(commit) bool) (publications []*publish.Publication) {
+	for _, c := range commits {
+		if c.publication != nil && isSelected(c) {
+			publications = append(publications, c.publication)
+		}
+	}
+	return publications
+}
+
+// reserveFiles returns the commits that can be sent, of which some may have become failures, and the others with their status.
+func (r *runner) reserveFiles(commits []commit) (ready, others []commit, _ error) {
+	if err := r.publisher.Reserve(r.ctx, listPublications(commits, commit.publishesFiles)); err != nil {
+		return nil, nil, err
+	}
+	// A write that follows a cancellation finds the key reserved, or this check finds the cancellation.
+	cancellation, err := r.readCancellation()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, c := range commits {
+		switch publication := c.publication; {
+		case !c.publishesFiles():
+		case cancellation != nil || publication.Failure != nil:
+			if err := c.replaceResult(r.initial.Plan, cmp.Or(publication.Failure, cancellation)); err != nil {
+				return nil, nil, err
+			}
+		case publication.IsLost:
+			c.status = commitRejected
+			others = append(others, c)
+			continue
+		case publication.WaitingReason != "":
+			r.post(func() { r.machine.recordWaiting(publication.WaitingReason) })
+			c.status = commitBusy
+			others = append(others, c)
+			continue
+		}
+		ready = append(ready, c)
+	}
+	return ready, others, nil
+}
+
+// readCancellation returns the failure of all unfinished tasks, or nil. It reads the record, because a notification may be lost.
+func (r *runner) readCancellation() (*jobpb.Failure, error) {
+	err := r.retryTransient(func() error {
+		record, err := job.GetRecord(r.ctx, r.objects.Metadata, r.initial.Plan.Id)
+		if err == nil {
+			r.observeRecord(record)
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return queryLoop(r, func() *jobpb.Failure { return r.machine.cancellation })
+}
+
+// finishReservations follows the commit.
+func (r *runner) finishReservations(commits []commit) error {
+	isPublished := func(c commit) bool { return c.status == commitDone && c.hasSucceeded() }
+	if err := r.publisher.Link(r.ctx, listPublications(commits, isPublished)); err != nil {
+		return err
+	}
+	if err := r.publisher.Release(r.ctx, listPublications(commits, commit.isBusy)); err != nil {
+		return err
+	}
+	return r.publisher.Discard(r.ctx, listPublications(commits, func(c commit) bool { return !isPublished(c) && !c.isBusy() }))
+}
+
+// finishPublications links the files of rows that an earlier scheduler committed.
 func (r *runner) finishPublications(stage uint32, rows []*metadatapb.TaskResult) error {
-	return runPublications(len(rows), func(index int) error {
-		publication, err := r.publisher.NewPublication(stage, rows[index].Task, rows[index].Body)
-		if publication == nil {
+	var publications []*publish.Publication
+	for _, row := range rows {
+		publication, err := r.publisher.NewPublication(stage, row.Task, row.Body)
+		if err != nil {
 			return err
 		}
-		return publication.Publish(r.ctx)
-	})
+		if publication != nil {
+			publications = append(publications, publication)
+		}
+	}
+	return r.publisher.Link(r.ctx, publications)
 }

@@ -382,10 +382,10 @@ func (m *machine) countRunning() (count int64) {
 // describeWaiting returns why tasks make no progress, or "".
 func (m *machine) describeWaiting() string {
 	switch {
-	case m.unfinishedCount == 0:
-		return ""
 	case m.waiting != "" && m.now-m.waitingSince < waitingLifetime:
 		return m.waiting
+	case m.unfinishedCount == 0:
+		return ""
 	case m.cancellation == nil && !slices.ContainsFunc(m.nodes, (*node).isUsable):
 		if index := slices.IndexFunc(m.nodes, func(n *node) bool { return n.isLive && n.fault != "" }); index >= 0 {
 			return m.nodes[index].fault

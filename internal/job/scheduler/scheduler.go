@@ -311,6 +311,9 @@ func (s *Scheduler) scanJobs() error {
 	if job.ChooseScheduler(s.objects.Member, "space", "") == s.self {
 		group.Go(func() error { return service.ReclaimSpace(ctx, s.objects) })
 	}
+	if job.ChooseScheduler(s.objects.Member, "reservations", "") == s.self {
+		group.Go(func() error { return releaseAbandonedReservations(ctx, s.objects.Metadata) })
+	}
 	if time.Since(s.lastSweep) > sweepInterval {
 		s.lastSweep = time.Now()
 		group.Go(func() error {

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"errors"
 	"sync"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -140,7 +142,7 @@ func (r *runner) runStages() error {
 	var upstreamFailure *jobpb.Failure
 	for stage := range uint32(len(plan.Stages)) {
 		finished, err := r.beginStage(stage)
-		if errors.Is(err, errOldSplitResult) {
+		if errors.Is(err, errOldSplitResult) || errors.Is(err, publish.ErrUnpublishable) {
 			return r.endJob(nil, err.Error())
 		}
 		if err != nil {
@@ -175,9 +177,6 @@ func (r *runner) runStages() error {
 			}
 		}
 		switch failedCount := counts[stage].failed; {
-		case upstreamFailure == nil && r.publisher.HasWithdrawnTasks():
-			// Reducers read every successful row, so AllowPartial could not leave these tasks out.
-			upstreamFailure = jobplan.NewFailure(api.UpstreamFailed, "not run, because the files of an earlier task were withdrawn; retry the job")
 		case failedCount == 0 || upstreamFailure != nil:
 		case stage > 0:
 			upstreamFailure = jobplan.NewFailure(api.UpstreamFailed, "%d reduce tasks of phase %d failed", failedCount, plan.Stages[stage].FirstPhase)
@@ -193,6 +192,8 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 	finished := rowKeySet{}
 	var counts stageCounts
 	var hasOldSplitResult bool
+	// The files of the other results are published before the job fails.
+	var publicationErr error
 	scanResults := func() error {
 		return r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			var rowsWithFiles []*metadatapb.TaskResult
@@ -214,7 +215,11 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 					rowsWithFiles = append(rowsWithFiles, row)
 				}
 			}
-			return r.finishPublications(stage, rowsWithFiles)
+			err := r.finishPublications(stage, rowsWithFiles)
+			if errors.Is(err, publish.ErrUnpublishable) {
+				publicationErr, err = err, nil
+			}
+			return err
 		})
 	}
 	if r.initial.Epoch > 1 {
@@ -224,7 +229,12 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 		} else if err == nil {
 			err = runWithPermit(r.ctx, r.memory.resultScans, scanResults)
 		}
-		if err != nil {
+		if err = cmp.Or(err, publicationErr); err == nil {
+			err = r.publisher.ReleaseOldReservations(r.ctx, stage)
+		}
+		if errors.Is(err, metadata.ErrJobRevision) {
+			return nil, errSuperseded
+		} else if err != nil {
 			return nil, err
 		}
 	}

@@ -62,7 +62,7 @@ func listEndedJobs(ctx context.Context, records *metadata.Client, bucketID uint6
 		var group errgroup.Group
 		group.SetLimit(maxRecordReadCount)
 		for index, prefix := range listing.CommonPrefixes {
-			if jobID := strings.TrimSuffix(prefix, "/"); prefix != publish.ClaimPrefix && isSelected(jobID) {
+			if jobID := strings.TrimSuffix(prefix, "/"); isSelected(jobID) {
 				group.Go(func() (err error) {
 					if found[index], err = job.GetRecord(ctx, records, jobID); errors.Is(err, metadata.ErrNoSuchJob) {
 						return nil

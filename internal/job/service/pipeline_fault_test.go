@@ -11,11 +11,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
-	"github.com/mobula-store/mobula/internal/format"
-	"github.com/mobula-store/mobula/internal/job/jobpb"
-	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/link"
-	"github.com/mobula-store/mobula/internal/metadata"
 )
 
 func TestFilesComeFromOneAttemptUnderFaults(t *testing.T) {
@@ -65,29 +61,6 @@ func TestSuccessorFinishesAPublication(t *testing.T) {
 	for _, url := range results[0].Files {
 		require.Equal(t, f.readOutputs(id), f.readObject(url))
 	}
-	require.False(t, f.hasIntermediates("claims/"))
-}
-
-// Its write may be delayed until its successor has published the file, and a user has deleted it.
-func TestSupersededSchedulerPublishesNothing(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
-	plan := &jobpb.Plan{Id: "job", PublishBucket: f.bucket, PublishPrefix: "published/", Stages: []*jobpb.Stage{{Commands: []string{"true"}}}}
-	file, err := publish.StageFile(t.Context(), f.objects, plan, 0, "file", strings.NewReader("content"), int64(len("content")))
-	require.NoError(t, err)
-	body, err := (&jobpb.Result{FormatVersion: format.Current, Files: []*jobpb.OutputFile{file}}).MarshalVT()
-	require.NoError(t, err)
-	publishFile := func(epoch uint64) error {
-		publisher := publish.NewPublisher(f.objects, &jobpb.Record{Plan: plan, Epoch: epoch}, func(request func() error) error { return request() })
-		publication, err := publisher.NewPublication(0, []byte("bucket\x00key"), body)
-		require.NoError(t, err)
-		return publication.Publish(t.Context())
-	}
-	require.NoError(t, f.objects.Metadata.FenceJob(t.Context(), plan.Id, 2))
-	require.ErrorIs(t, publishFile(1), metadata.ErrJobRevision)
-	require.Empty(t, f.listKeys(f.bucket, "published/"))
-	require.NoError(t, publishFile(2))
-	require.Equal(t, "content", f.readObject(f.getURL("published/file")))
 }
 
 func TestCancelledJobHasOnlyItsSucceededTasksFiles(t *testing.T) {

@@ -16,7 +16,6 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
-	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
@@ -100,9 +99,7 @@ func TestFilesThatBecomeVisibleAreNoIntermediates(t *testing.T) {
 	f.putNumbers(1)
 	f.setQuota(&clusterpb.Quota{StorageBytes: new(int64(1 << 20))})
 	id := f.submitJob(f.newPublishingSpec(mapPhase("sleep 1000"), reducePhase("cat", 1)))
-	content := strings.Repeat("a", 17<<20)
-	_, err := publish.StageFile(t.Context(), f.objects, f.getRecord(id).Plan, 0, "file", strings.NewReader(content), int64(len(content)))
-	require.NoError(t, err)
+	f.stageFile(f.getRecord(id).Plan, "file", strings.Repeat("a", 17<<20))
 	require.Equal(t, "000\n", f.runJob(f.newSpec(mapPhase("cat"), reducePhase("cat", 1))))
 
 	listStagedFiles := func() []string {

@@ -8,96 +8,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/cluster"
-	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
-	"github.com/mobula-store/mobula/internal/job/publish"
-	"github.com/mobula-store/mobula/internal/metadata"
-	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/object"
 )
 
-func (f *fixture) copyIntermediate(sourceKey, key string) {
-	bucket := cluster.NewIntermediateBucket(cluster.IntermediateBucketID)
-	_, err := f.objects.CopyObject(f.Context(), object.CopyRequest{
-		SourceBucket: bucket, SourceKey: sourceKey, Bucket: bucket, Key: key,
-		Prepare: func(*metadatapb.Object) (*metadatapb.Attributes, error) { return nil, nil },
-	})
-	require.NoError(f, err)
-}
-
-// A scheduler that dies after a file's copy leaves the staged object, which the test puts back.
-func TestSuccessorNeverPublishesAFileTwice(t *testing.T) {
-	t.Parallel()
-	running := startCluster(t, 1)
-	for _, overwrites := range []bool{false, true} {
-		for _, change := range []string{"put", "delete", "delete after job rm"} {
-			f := newFixture(t, running)
-			plan := &jobpb.Plan{Id: f.bucket.Name, PublishBucket: f.bucket, Overwrites: overwrites, Stages: []*jobpb.Stage{{Commands: []string{"true"}}}}
-			file, err := publish.StageFile(t.Context(), f.objects, plan, 0, "file", strings.NewReader("content"), int64(len("content")))
-			require.NoError(t, err)
-			body, err := (&jobpb.Result{FormatVersion: format.Current, Files: []*jobpb.OutputFile{file}}).MarshalVT()
-			require.NoError(t, err)
-			publishFile := func(epoch uint64) (failure string) {
-				require.NoError(t, f.objects.Metadata.FenceJob(t.Context(), plan.Id, epoch))
-				publisher := publish.NewPublisher(f.objects, &jobpb.Record{Plan: plan, Epoch: epoch}, func(request func() error) error { return request() })
-				publication, err := publisher.NewPublication(0, []byte("bucket\x00key"), body)
-				require.NoError(t, err)
-				require.NoError(t, publication.Publish(t.Context()))
-				return publisher.GetFailure()
-			}
-			stagedKey := plan.Id + "/0/files/" + file.StagedId
-			f.copyIntermediate(stagedKey, "saved")
-			require.Empty(t, publishFile(1))
-			require.Equal(t, "content", f.readObject(f.getURL("file")))
-			f.copyIntermediate("saved", stagedKey)
-
-			if change == "put" {
-				f.putObjects(map[string]string{"file": "edited"})
-				require.Empty(t, publishFile(2))
-				require.Equal(t, "edited", f.readObject(f.getURL("file")))
-				continue
-			}
-			require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, "file", nil))
-			if change == "delete" {
-				require.Empty(t, publishFile(2))
-			} else {
-				require.NoError(t, f.objects.Metadata.DeleteResults(t.Context(), plan.Id))
-				require.Contains(t, publishFile(2), metadata.ErrJobClosed.Error())
-			}
-			require.Empty(t, f.listKeys(f.bucket, ""), "%s, overwrites %t", change, overwrites)
-		}
-	}
-}
-
-func TestSuccessorDoesNotRepeatAPublicationOfVersion2(t *testing.T) {
+func TestReuseWithOverwriteDeletesTheFilesThatAnInputNoLongerWrites(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	_, body := f.reservePair("job", true, sendOnce)
-	var result jobpb.Result
-	require.NoError(t, result.UnmarshalVT(body))
-	result.FormatVersion = format.Version2
-	body, err := result.MarshalVT()
-	require.NoError(t, err)
-	// Version 2 may have published both files, and a client has replaced one and deleted the other.
-	f.putObjects(map[string]string{"index": "client"})
-	require.Contains(t, f.publishAsSuccessor("job", body), "the upgrade interrupted")
-	require.Equal(t, []string{"index"}, f.listKeys(f.bucket, ""))
-	require.Equal(t, "client", f.readObject(f.getURL("index")))
-}
-
-func TestTaskWhoseResultWasLostKeepsItsIdenticalFiles(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
-	first, body := f.reservePair("job", false, sendOnce)
-	require.NoError(t, first.Publish(t.Context()))
-	for rowKey, conflicts := range map[string]bool{string(pairRowKey): false, "bucket\x00other": true} {
-		repeated, err := publish.NewPublisher(f.objects, f.getRecord("job"), sendOnce).NewPublication(0, []byte(rowKey), body)
-		require.NoError(t, err)
-		failure, err := repeated.Reserve(t.Context())
-		require.NoError(t, err)
-		require.Equal(t, conflicts, failure != nil, "%v", failure)
+	spec := f.newPublishingSpec(mapPhase(`read names; [ "$names" != fail ]; for name in $names; do echo 1 >"$MOBULA_OUTPUT_DIR/$name"; done`))
+	runAgain := func(inputs map[string]string, expectedState api.JobState, expectedNames string) {
+		f.putObjects(inputs)
+		status, _ := f.runToEnd(spec, expectedState)
+		spec.Reuse, spec.Overwrite = status.ID, true
+		require.Equal(t, expectedNames, strings.ReplaceAll(strings.Join(f.listKeys(f.bucket, "published/"), " "), "published/", ""))
 	}
+	runAgain(map[string]string{"in/a": "a1 edited moved\n", "in/b": "b1\n", "in/c": "c1\n"}, api.JobSucceeded, "a1 b1 c1 edited moved")
+	// A client's object stays, even with the same bytes, and so does a name that another input has taken.
+	runAgain(map[string]string{"published/edited": "1\n", "in/a": "a2\n", "in/d": "moved\n"}, api.JobSucceeded, "a2 b1 c1 edited moved")
+	// The second job has reused b1 in place. A failed input keeps its files until it succeeds.
+	runAgain(map[string]string{"in/b": "\n", "in/c": "fail\n"}, api.JobFailed, "a2 c1 edited moved")
+	runAgain(map[string]string{"in/c": "c2\n"}, api.JobSucceeded, "a2 c2 edited moved")
+	// Files under another prefix are no duplicates.
+	spec.Publish = f.getURL("other/")
+	runAgain(map[string]string{"in/c": "c3\n"}, api.JobSucceeded, "a2 c2 edited moved")
 }
 
 func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {

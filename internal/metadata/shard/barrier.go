@@ -16,6 +16,7 @@ import (
 // A new hold queues behind a deferred mutation of its keys, unless one of that mutation's blockers
 // is a barrier at least as young. So a barrier waits only for older ones, which excludes deadlock
 // across shards, and a mutation's youngest blocker never gets younger, which excludes starvation.
+// It also queues behind the reservations of its keys; see reservations.go.
 
 const (
 	// maxDeferredCount bounds the mutations that wait for holds, and their results and parts, all of which one entry may apply.
@@ -68,7 +69,8 @@ func (m *Machine) addDeferred(number uint64, mutation *metadatapb.Mutation) {
 }
 
 func countItems(mutation *metadatapb.Mutation) int {
-	return len(mutation.GetCommitBatch().GetResults()) + len(mutation.GetCompleteUpload().GetParts())
+	return len(mutation.GetCommitBatch().GetResults()) + len(mutation.GetCompleteUpload().GetParts()) +
+		len(mutation.GetReserveFiles().GetFiles())
 }
 
 // changesPinnedKey reports whether mutation can change the version of a key that pin covers.
@@ -85,6 +87,8 @@ func (m *Machine) changesPinnedKey(mutation *metadatapb.Mutation, pin *pinState)
 		return operation.CommitResult.Output != nil && m.holdsKey(pin, bucketID, operation.CommitResult.Output.Key)
 	case *metadatapb.Mutation_CommitBatch:
 		return mutation.Bucket != nil && mayPinPrefix(pin, bucketID, operation.CommitBatch.Naming.GetKeyPrefix())
+	case *metadatapb.Mutation_ReserveFiles:
+		return m.waitsForHold(bucketID, operation.ReserveFiles, pin)
 	case *metadatapb.Mutation_DeletePrefix:
 		return mayPinPrefix(pin, bucketID, operation.DeletePrefix.Prefix)
 	}
@@ -185,7 +189,10 @@ func (m *Machine) tryGrantHold(pin *pinState, waiters []waiter) bool {
 	if slices.ContainsFunc(waiters, func(w waiter) bool { return w.priority < pin.Priority && m.changesPinnedKey(w.mutation, pin) }) {
 		return false
 	}
-	pin.State, pin.Index = metadatapb.PinState_PIN_STATE_HELD, m.index
+	if m.hasReservedKey(func(key objectKey) bool { return m.holdsKey(pin, key.bucketID, key.key) }) {
+		return false
+	}
+	pin.State, pin.Index, m.holdsChanged = metadatapb.PinState_PIN_STATE_HELD, m.index, true
 	m.pinsByBucket.addPin(pin)
 	m.savePin(pin)
 	return true
@@ -219,6 +226,11 @@ func (m *Machine) transitionPin(pin *pinState, state metadatapb.PinState) {
 	m.holds, m.holdsChanged = slices.DeleteFunc(m.holds, func(other *pinState) bool { return other == pin }), true
 	m.releaseHeldWrites()
 	m.deferred = slices.DeleteFunc(m.deferred, m.tryResumeMutation)
+	m.grantQueuedHolds()
+}
+
+// grantQueuedHolds follows the end of a hold or of a reservation.
+func (m *Machine) grantQueuedHolds() {
 	listWaiters := sync.OnceValue(m.listWaiters)
 	for _, queued := range m.holds {
 		if queued.State == metadatapb.PinState_PIN_STATE_QUEUED {
@@ -242,11 +254,11 @@ func (m *Machine) tryResumeMutation(deferred deferredMutation) bool {
 	return true
 }
 
-// resumeMutation decides a mutation that has waited, unless its sequence has been closed or fenced since.
+// resumeMutation decides a mutation that has waited, unless its sequence has been closed or fenced, or its key reserved, since.
 func (m *Machine) resumeMutation(mutation *metadatapb.Mutation) {
 	if _, open := findSequence(m.getWriter(mutation.Writer, false), mutation.Sequence); !open {
 		m.queueGarbage(m.getNewCopies(mutation))
-	} else if m.isFenced(mutation.Bucket) || m.isPlacementFenced(mutation) {
+	} else if m.isFenced(mutation.Bucket) || m.isPlacementFenced(mutation) || m.changesReservedKey(mutation) {
 		m.setSequenceState(mutation, sequenceUndecided)
 	} else {
 		m.decideMutation(mutation)

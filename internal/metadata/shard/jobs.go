@@ -60,6 +60,7 @@ func (m *Machine) openJob(id string) {
 func (m *Machine) closeJob(id string) *metadatapb.JobState {
 	state := m.getJobState(id, true)
 	state.Open, state.Closed = false, true
+	m.releaseJobReservations(id)
 	return state
 }
 
@@ -71,8 +72,8 @@ func (m *Machine) deleteResults(id string) {
 	}
 }
 
-func makePublicationKey(condition *metadatapb.Condition) []byte {
-	return makeResultKey(condition.JobId, publicationPhase, []byte(condition.PublicationId))
+func makePublicationKey(jobID, publicationID string) []byte {
+	return makeResultKey(jobID, publicationPhase, []byte(publicationID))
 }
 
 // checkPublication rejects a publication that has been applied, or whose row may have been deleted with a closed job's results.
@@ -83,7 +84,7 @@ func (m *Machine) checkPublication(condition *metadatapb.Condition) (rejection *
 	if m.getJobState(condition.JobId, false).Closed {
 		rejection = newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
-	m.visitValue(makePublicationKey(condition), func([]byte) { rejection = newOutcome(metadatapb.Code_CODE_RESULT_EXISTS) })
+	m.visitValue(makePublicationKey(condition.JobId, condition.PublicationId), func([]byte) { rejection = newOutcome(metadatapb.Code_CODE_RESULT_EXISTS) })
 	return rejection
 }
 

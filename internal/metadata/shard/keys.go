@@ -36,6 +36,7 @@ const (
 	tableRemovedJob       = 'J'
 	tableActiveJob        = 'a'
 	tableJobState         = 't'
+	tableReservation      = 'R'
 	tableResult           = 'r'
 	tableFence            = 'F'
 	tableFenceExpiry      = 'G'

@@ -9,6 +9,7 @@
 //     A batch of results links other writers' copies, and decides their open sequences as it does.
 //   - Each linked copy is in the copy index or, from the entry that unlinks it, in the garbage queue.
 //   - No write takes effect under a granted hold until the hold ends.
+//   - A reserved key changes only by the link of its file, and no granted hold covers it.
 //   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
 //   - No attempt executes after another of its invocation has been decided. See attempts.go.
 //   - A superseded version stays linked while a pin that matches its key can read it.
@@ -55,6 +56,7 @@
 //	J job                          Job, once it has been removed
 //	a job                          empty: the job is active
 //	t job                          JobState
+//	R bucket key                   Reservation
 //	r <job> phase task             ResultRow, under its first task; a TaskResult in format version 1
 //	r <job> 2^31 publication       empty: the job has published this file
 //	r <job> ^phase chunk           a chunk of the bitmap of the ordinals that have a result
@@ -105,6 +107,7 @@ type Machine struct {
 	// deferredItemCount counts the results and parts in deferred.
 	deferredItemCount int
 	pending           pendingTable
+	reservations      map[objectKey]*metadatapb.Reservation
 	// exclusivePrefixes is the only state that Load does not rebuild.
 	exclusivePrefixes []exclusivePrefix
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
@@ -164,6 +167,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 	m.loadPins()
 	m.loadDeferred()
 	m.loadPending()
+	m.loadReservations()
 	m.loadOldestCompletion()
 	m.loadFences()
 	m.holdsChanged = true

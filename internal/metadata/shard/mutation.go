@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -59,6 +60,9 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 		return newOutcome(metadatapb.Code_CODE_LATE)
 	}
 	m.recordSigningTime(mutation)
+	if m.changesReservedKey(mutation) {
+		return newOutcome(metadatapb.Code_CODE_KEY_RESERVED)
+	}
 	isHeld := m.findYoungestBlocker(mutation) != nil
 	if isStaged(mutation) && (!m.mayStageAttempt(mutation) || m.HasVersion(format.Version3) && m.mayReplaceVersion(mutation, isHeld)) {
 		// The writer sends it again unstaged, once its copies are no longer in flight.
@@ -102,6 +106,14 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		return m.commitResult(mutation.Bucket, operation.CommitResult)
 	case *metadatapb.Mutation_CommitBatch:
 		return m.commitBatch(mutation.Bucket, operation.CommitBatch)
+	case *metadatapb.Mutation_ReserveFiles:
+		return m.reserveFiles(bucketID, operation.ReserveFiles)
+	case *metadatapb.Mutation_LinkFiles:
+		return m.linkFiles(mutation.Bucket, operation.LinkFiles)
+	case *metadatapb.Mutation_ReleaseFiles:
+		return m.releaseFiles(bucketID, operation.ReleaseFiles)
+	case *metadatapb.Mutation_ReleaseOldReservations:
+		return m.releaseOldReservations(operation.ReleaseOldReservations)
 	case *metadatapb.Mutation_SetTags:
 		return m.setTags(bucketID, operation.SetTags)
 	case *metadatapb.Mutation_FenceBucket:
@@ -199,6 +211,8 @@ func (m *Machine) validateMutation(mutation *metadatapb.Mutation) error {
 		}
 	case *metadatapb.Mutation_CommitBatch:
 		return validateBatch(mutation.Bucket, operation.CommitBatch)
+	case *metadatapb.Mutation_ReserveFiles, *metadatapb.Mutation_LinkFiles, *metadatapb.Mutation_ReleaseFiles:
+		return validateFileBatch(mutation.Bucket, cmp.Or(mutation.GetReserveFiles(), mutation.GetLinkFiles(), mutation.GetReleaseFiles()))
 	case *metadatapb.Mutation_PutObject:
 		request := operation.PutObject
 		if count := len(request.Incarnations); count > 0 && (request.Condition != nil || count != len(request.Object.GetBlob().GetCopies())) {

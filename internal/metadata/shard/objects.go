@@ -26,8 +26,10 @@ func (m *Machine) fenceBucket(request *metadatapb.FenceBucket) *metadatapb.Outco
 	if request.OwnerId != 0 {
 		bucket.OwnerId = request.OwnerId
 	}
+	hasVersions := bucket.ObjectCount+bucket.NoncurrentCount+bucket.DeleteMarkerCount > 0
+	hasReservations := m.hasReservedKey(func(key objectKey) bool { return key.bucketID == bucket.Id })
 	return &metadatapb.Outcome{
-		More:            bucket.ObjectCount+bucket.NoncurrentCount+bucket.DeleteMarkerCount > 0 || m.findFirstPendingKey(bucket.Id, "", nil) != nil,
+		More:            hasVersions || hasReservations || m.findFirstPendingKey(bucket.Id, "", nil) != nil,
 		LastSignedUnixS: bucket.LastSignedUnixS,
 	}
 }
@@ -73,7 +75,7 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 	}
 	m.replaceObject(reference, key, current, object)
 	if condition.GetPublicationId() != "" {
-		m.putValue(makePublicationKey(condition), nil)
+		m.putValue(makePublicationKey(condition.JobId, condition.PublicationId), nil)
 	}
 	return nil
 }

@@ -81,6 +81,8 @@ func (q *queryRun) scanTable(table metadatapb.Table) {
 		q.answer.ClockGaps = getRow[metadatapb.Header](&q.rowReader, []byte{tableHeader}).GetClockGaps()
 	case metadatapb.Table_TABLE_RECOVERY:
 		q.readRecovery()
+	case metadatapb.Table_TABLE_RESERVATIONS:
+		q.answer.Reservations = scanRows[metadatapb.Reservation](q, tableReservation)
 	case metadatapb.Table_TABLE_UPLOADS:
 		q.scanPrefixPage([]byte{tableUpload}, q.addUpload)
 	default:

@@ -175,7 +175,8 @@ var historyMutants = []Mutant{
 		// Files become visible before their task's result has been committed.
 		Name: "publication-before-commit",
 		Edits: []Edit{
-			{"internal/job/scheduler/files.go", "Reserve(r.ctx); failure == nil {", "Reserve(r.ctx); failure == nil {\nif err == nil {\nerr = publications[index].Publish(r.ctx)\n}"},
+			{"internal/job/scheduler/files.go", "ready, others, err := r.reserveFiles(batch.commits)", "ready, others, err := r.reserveFiles(batch.commits)\n" +
+				"_ = r.publisher.Link(r.ctx, listPublications(ready, commit.publishesFiles))"},
 		},
 		Checks: exactlyOnceChecks, EventFaults: []string{"late-file-batch", "late-publication"},
 	},

@@ -54,13 +54,15 @@ var (
 	jobFence    = event{matchMutation(func(m *metadatapb.Mutation) bool {
 		return m.GetCommitBatch() != nil && len(m.GetCommitBatch().Results) == 0
 	}), history.RequestClients}
-	publication = event{matchMutation(func(m *metadatapb.Mutation) bool { return m.GetPutObject().GetCondition().GetJobId() != "" }), history.JobClients}
+	reservation = event{matchMutation(func(m *metadatapb.Mutation) bool { return m.GetReserveFiles() != nil }), history.JobClients}
+	publication = event{matchMutation(func(m *metadatapb.Mutation) bool { return m.GetLinkFiles() != nil }), history.JobClients}
 	holdBegin   = event{matchMutation(func(m *metadatapb.Mutation) bool { return m.GetBeginHold() != nil }), history.JobClients}
 	holdEnd     = event{matchMutation(func(m *metadatapb.Mutation) bool { return m.GetEndHold() != nil }), history.JobClients}
 
 	events = map[string]event{
 		"result-batch": resultBatch,
 		"file-batch":   fileBatch,
+		"reservation":  reservation,
 		"publication":  publication,
 		"hold-end":     holdEnd,
 		"hold-begin":   holdBegin,
@@ -83,6 +85,7 @@ func buildEventFaults() map[string]func(*run) error {
 		"late-file-batch":   func(r *run) error { return r.deliverAfterTakeover(fileBatch) },
 		"unconfirmed-batch": (*run).withholdConfirmation,
 		"late-publication":  func(r *run) error { return r.deliverAfterTakeover(publication) },
+		"late-reservation":  func(r *run) error { return r.deliverAfterTakeover(reservation) },
 		"at-snapshot":       (*run).interruptSnapshot,
 		"late-hold":         (*run).delayHold,
 		"batch-under-hold":  (*run).deliverBatchUnderHold,

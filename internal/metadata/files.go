@@ -1,0 +1,88 @@
+package metadata
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// ErrKeyHeld means that a snapshot is being taken of a file's key. The reservation can be requested again.
+var ErrKeyHeld = errors.New("a job's snapshot of the key is being taken")
+
+var errKeyReserved = rpc.Errorf(rpc.NotReady, "a job is publishing a file under the key")
+
+// ReserveFiles keeps the keys of batch.Files, which may belong to any shards, from changing until LinkFiles or ReleaseFiles.
+// It is idempotent. The error of the whole is ErrJobRevision for a fenced epoch, ErrJobClosed or ErrStaleBucket.
+//
+// rejections has an element for each file: nil, ErrNoSuchKey if its staged object is absent,
+// or another error if a later request may succeed.
+func (c *Client) ReserveFiles(ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch) (rejections []error, err error) {
+	return c.applyFileBatch(ctx, bucket.Id, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
+		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: part}}
+	})
+}
+
+// LinkFiles makes each reserved file the current version of its key, unless an earlier call has.
+// A file's rejection is ErrNoSuchKey if its reservation or its staged object has been lost.
+func (c *Client) LinkFiles(ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch) (rejections []error, err error) {
+	return c.applyFileBatch(ctx, bucket.Id, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
+		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: part}}
+	})
+}
+
+// ReleaseFiles ends the reservations that batch.Files have, if any. The bucket may have been deleted.
+func (c *Client) ReleaseFiles(ctx context.Context, bucketID uint64, batch *metadatapb.FileBatch) error {
+	bucket := NewUnfencedBucketRef(bucketID)
+	_, err := c.applyFileBatch(ctx, bucketID, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
+		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: part}}
+	})
+	return err
+}
+
+// ReleaseOldReservations ends the reservations of a job's phase that epochs before epoch have taken.
+func (c *Client) ReleaseOldReservations(ctx context.Context, jobID string, phase uint32, epoch uint64) error {
+	batch := &metadatapb.FileBatch{JobId: jobID, Phase: phase, Epoch: epoch}
+	mutation := &metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleaseOldReservations{ReleaseOldReservations: batch}}
+	_, err := c.applyToAllShards(ctx, mutation, direct)
+	return err
+}
+
+// ListReservingJobs returns the sorted IDs of the jobs that have reservations. CloseJob ends those of a job.
+func (c *Client) ListReservingJobs(ctx context.Context) ([]string, error) {
+	query := newTableQuery(metadatapb.Table_TABLE_RESERVATIONS)
+	reservationsByShard, err := collectAllShards(ctx, c, query, (*metadatapb.Answer).GetReservations)
+	ids := map[string]bool{}
+	for _, reservation := range slices.Concat(reservationsByShard...) {
+		ids[reservation.JobId] = true
+	}
+	return slices.Sorted(maps.Keys(ids)), err
+}
+
+// applyFileBatch sends each shard its files, in as few entries as their bound allows.
+func (c *Client) applyFileBatch(
+	ctx context.Context, bucketID uint64, batch *metadatapb.FileBatch, newMutation func(*metadatapb.FileBatch) *metadatapb.Mutation,
+) (rejections []error, err error) {
+	getShard := func(file *metadatapb.StagedFile) uint32 { return c.ComputeShard(bucketID, file.Key) }
+	applyPart := func(ctx context.Context, shardID uint32, files []*metadatapb.StagedFile) ([]error, error) {
+		mutation := newMutation(&metadatapb.FileBatch{
+			JobId: batch.JobId, Phase: batch.Phase, Epoch: batch.Epoch, Files: files,
+			StagingBucketId: batch.StagingBucketId, StagingPrefix: batch.StagingPrefix,
+			WaitsForHolds: batch.WaitsForHolds, MinCopyCount: batch.MinCopyCount, DeletesStagedObjects: batch.DeletesStagedObjects,
+		})
+		// The reservation pays for the link too, because writes and snapshots wait for that.
+		if mutation.GetReserveFiles() != nil {
+			ctx = credit.WithWork(ctx, credit.Work{Class: credit.Job, Cost: 2 * uint32(len(files))})
+		}
+		outcome, err := c.applyToShard(ctx, shardID, mutation, direct)
+		rejections := make([]error, len(files))
+		copy(rejections, convertResultCodes(outcome.GetResultCodes()))
+		return rejections, err
+	}
+	return lookUpByShard(ctx, c, batch.Files, getShard, applyPart, shard.MaxBatchFileCount)
+}
