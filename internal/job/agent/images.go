@@ -1,10 +1,13 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -89,6 +92,7 @@ func (a *Agent) openImageCache() (err error) {
 		a.images.Close()
 	})
 	a.group.Go(a.runPrefetch)
+	a.group.Go(a.runDamageChecks)
 	return nil
 }
 
@@ -150,6 +154,30 @@ func (a *Agent) verifyTrees(j *jobState) error {
 	return nil
 }
 
+// runDamageChecks drops the jobs whose image is known to be damaged, since their tasks may never end.
+func (a *Agent) runDamageChecks() {
+	for wait.Sleep(a.ctx, expiryInterval) == nil {
+		a.mutex.Lock()
+		jobs := slices.Collect(maps.Values(a.jobs))
+		a.mutex.Unlock()
+		for _, j := range jobs {
+			if j.shell == nil && slices.ContainsFunc(j.trees.listLeases(), (*image.Lease).IsKnownDamaged) {
+				_ = a.verifyTrees(j)
+			}
+		}
+	}
+}
+
+// createSandbox verifies the job's trees after an error, which their damage may have caused.
+func (a *Agent) createSandbox(ctx context.Context, j *jobState, spec sandbox.Spec) (*sandbox.Sandbox, error) {
+	box, err := a.config.Sandboxes.NewSandbox(ctx, spec)
+	if err != nil && ctx.Err() == nil {
+		j.trees.reportFailure()
+		err = cmp.Or(a.verifyTrees(j), err)
+	}
+	return box, err
+}
+
 // newImageSource returns a source whose stream spreads like an asset.
 func (a *Agent) newImageSource(key treeKey, locate archiveLocator) image.Source {
 	fetch := func(ctx context.Context, output io.Writer, isRetry bool) error {
@@ -209,7 +237,7 @@ func (a *Agent) runPrefetch() {
 	release := func() {}
 	for interval := prefetchInterval; wait.Sleep(a.ctx, interval) == nil; {
 		reference := a.config.Objects.Member.GetMap().GetDefaultImage()
-		if reference.GetDigest() == digest && (lease == nil || !lease.IsDiscarded()) {
+		if reference.GetDigest() == digest && (lease == nil || !lease.IsKnownDamaged()) {
 			continue
 		}
 		release()

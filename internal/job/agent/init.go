@@ -51,7 +51,7 @@ func (a *Agent) packInitFiles(t *attempt, archive *spool) (*jobpb.InitResult, er
 	}
 	spec.Init, spec.JobFiles = t.job.plan.Init, a.config.Sandboxes.NewJobFiles()
 	defer spec.JobFiles.Release()
-	box, err := a.config.Sandboxes.NewSandbox(t.ctx, spec)
+	box, err := a.createSandbox(t.ctx, t.job, spec)
 	if err != nil {
 		return nil, err
 	}

@@ -91,7 +91,7 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandb
 	}
 	spec.JobFiles = a.getJobFiles(j)
 	defer a.startTurn(j, time.Now())
-	return a.config.Sandboxes.NewSandbox(ctx, spec)
+	return a.createSandbox(ctx, j, spec)
 }
 
 // newSandboxSpec fetches the job's image and assets. It leaves out the init command and its files.

@@ -31,13 +31,16 @@ func (l *Lease) begin() error {
 	if l.tree.watch == nil {
 		return nil
 	}
-	events := l.cache.watcher.collectEvents(l.tree.watch, ^uint64(0))
+	events := l.cache.watcher.collectEvents(l.tree.watch, noOpens)
 	l.firstEvent = events.nextNumber
 	return events.change
 }
 
-// IsDiscarded reports whether the image has been found damaged.
-func (l *Lease) IsDiscarded() bool { return l.cache.isDiscarded(l.tree) }
+// IsKnownDamaged reports, without reading a file, whether Verify would fail.
+func (l *Lease) IsKnownDamaged() bool {
+	watch := l.tree.watch
+	return l.cache.isDiscarded(l.tree) || watch != nil && l.cache.watcher.collectEvents(watch, noOpens).change != nil
+}
 
 // ReportFailure makes the next Verify also look up every entry. A task that cannot open a file causes no event.
 func (l *Lease) ReportFailure() { l.needsStructureScan.Store(true) }
@@ -47,7 +50,7 @@ func (l *Lease) Verify(ctx context.Context) error {
 	err := l.findDamage(ctx)
 	if errors.Is(err, ErrDamaged) {
 		l.cache.discardTree(l.tree, err)
-	} else if err == nil && l.IsDiscarded() {
+	} else if err == nil && l.cache.isDiscarded(l.tree) {
 		err = fmt.Errorf("%w, as another job has found", ErrDamaged)
 	}
 	return err

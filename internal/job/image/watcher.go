@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path"
 	"sync"
@@ -15,6 +16,8 @@ import (
 const (
 	changeEvents = unix.IN_MODIFY | unix.IN_CLOSE_WRITE | unix.IN_ATTRIB | unix.IN_CREATE | unix.IN_DELETE | unix.IN_MOVE |
 		unix.IN_DELETE_SELF | unix.IN_MOVE_SELF
+	// noOpens is an event number that is never reached.
+	noOpens = math.MaxUint64
 	// readInterval batches events. The kernel queues 16,384 by default.
 	readInterval = 10 * time.Millisecond
 )
