@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -70,7 +71,7 @@ func TestRestoreChangesNoGroupIfAnUploadTargetHasLostItsReplica(t *testing.T) {
 		Uploads: []api.BackupGroup{{Group: 0, Node: "east-metadata-1"}, {Group: 1, Node: "east-storage-1"}},
 	}
 	f.waitUntil(func(c *assert.CollectT) {
-		_, err = topology.NewAdministrator(f.objects).RestoreBackup(f.ctx, request)
+		_, err = recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).RestoreBackup(f.ctx, request)
 		assert.ErrorContains(c, err, "node east-storage-1 has received the backup of shard-0, and no longer runs that replica")
 	})
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
@@ -31,7 +32,7 @@ func TestKnownBugNewAddressOfAnEmptiedNodePreventsARestore(t *testing.T) {
 	f.waitUntil(func(c *assert.CollectT) {
 		_, err := f.client.GetClusterStatus(f.ctx)
 		assert.NoError(c, err, "the initial key works while every host has its old address")
-		assert.True(c, topology.NewAdministrator(f.objects).IsControlGroupLost(f.ctx))
+		assert.True(c, recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).IsControlGroupLost(f.ctx))
 	})
 	config := f.GetConfig(moved)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -42,7 +43,7 @@ func TestKnownBugNewAddressOfAnEmptiedNodePreventsARestore(t *testing.T) {
 	require.NoError(t, err)
 	defer replacement.Close()
 	var violation error
-	if !topology.NewAdministrator(f.objects).IsControlGroupLost(f.ctx) {
+	if !recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).IsControlGroupLost(f.ctx) {
 		violation = errors.New("every node runs, and the gateway does not recognize the loss that admits the initial key")
 	}
 	testenv.ExpectBug(t, "N320", violation)

@@ -16,6 +16,7 @@ func (h *handler) listBackupRoutes() []route {
 		{"DELETE", "admin/backups/{id}", accessAdministrator, withoutReply(h.releaseBackup)},
 		{"GET", backupChunksPath, accessAdministrator, withReply(h.readBackupChunk)},
 		{"POST", backupChunksPath, accessAdministrator, withBody(maxSpecBytes, h.writeRestoreChunk)},
+		{"POST", "admin/restore", accessAdministrator, h.withJobCheck(withBody(maxBodyBytes, h.restoreMetadata))},
 		{"POST", "admin/restore/backup", accessAdministrator, h.withJobCheck(withBody(maxSpecBytes, h.restoreBackup))},
 		{"POST", "admin/salvage", accessAdministrator, withBody(maxBodyBytes, h.salvagePage)},
 		{"POST", "admin/salvage/finish", accessAdministrator, withoutReply(h.finishSalvage)},
@@ -64,7 +65,7 @@ func (h *handler) readBackupChunk(c *call) (*api.BackupChunk, error) {
 		return nil, err
 	}
 	query := c.URL.Query()
-	return h.administrator.ReadBackupChunk(c.Context(), c.PathValue("id"), group, query.Get("node"), query.Get("start"))
+	return h.recovery.ReadBackupChunk(c.Context(), c.PathValue("id"), group, query.Get("node"), query.Get("start"))
 }
 
 func (h *handler) writeRestoreChunk(c *call, chunk *api.RestoreChunk) (*api.BackupGroup, error) {
@@ -72,12 +73,18 @@ func (h *handler) writeRestoreChunk(c *call, chunk *api.RestoreChunk) (*api.Back
 	if err != nil {
 		return nil, err
 	}
-	return &api.BackupGroup{Group: group, Node: chunk.Node}, h.administrator.WriteRestoreChunk(c.Context(), c.PathValue("id"), group, chunk)
+	return &api.BackupGroup{Group: group, Node: chunk.Node}, h.recovery.WriteRestoreChunk(c.Context(), c.PathValue("id"), group, chunk)
+}
+
+func (h *handler) restoreMetadata(c *call, request *api.ChangeRequest) (*api.ChangePlan, error) {
+	ctx, cancel := c.beginChange()
+	defer cancel()
+	return h.recovery.RestoreMetadata(ctx, request)
 }
 
 func (h *handler) restoreBackup(c *call, request *api.RestoreRequest) (*api.RestorePlan, error) {
 	c.auditBody(api.RestoreRequest{Change: request.Change, Backup: api.Backup{ID: request.Backup.ID, Time: request.Backup.Time}})
 	ctx, cancel := c.beginChange()
 	defer cancel()
-	return h.administrator.RestoreBackup(ctx, request)
+	return h.recovery.RestoreBackup(ctx, request)
 }

@@ -107,7 +107,6 @@ func (h *handler) listRoutes() []route {
 		{"POST", "admin/nodes/{name}/uncordon", accessAdministrator, h.withChange((*topology.Administrator).UncordonNode)},
 		{"POST", "admin/nodes/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveNode)},
 		{"POST", "admin/sites/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveSite)},
-		{"POST", "admin/restore", accessAdministrator, h.withJobCheck(h.withChange((*topology.Administrator).RestoreMetadata))},
 		{"POST", "admin/sites/{name}/add", accessAdministrator, h.withChange((*topology.Administrator).AddSite)},
 		{"PUT", "admin/buckets/{name}/settings", accessAdministrator, withBody(maxBodyBytes, h.setBucketSettings)},
 		{"POST", "shells", accessUser, withBody(maxShellBodyBytes, h.openShell)},

@@ -24,7 +24,7 @@ func (h *handler) chooseAuthenticator(c *call) *auth.Authenticator {
 		return h.authenticator
 	}
 	initial := member.GetInitialAdministrator()
-	if initial != nil && (mapAge != math.MaxInt64 || !h.administrator.IsControlGroupLost(c.Context())) {
+	if initial != nil && (mapAge != math.MaxInt64 || !h.recovery.IsControlGroupLost(c.Context())) {
 		initial = nil
 	}
 	return auth.NewRecoveryAuthenticator(h.authenticator, initial, func(id string) error {

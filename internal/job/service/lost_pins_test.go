@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 )
 
@@ -60,7 +61,7 @@ func TestRestoreEndsARunningJobWhoseResultsCanBeReused(t *testing.T) {
 	f.waitUntil("the job has ended", func() bool {
 		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 		defer cancel()
-		_, _ = topology.NewAdministrator(f.objects).RestoreMetadata(ctx, "", &api.ChangeRequest{Apply: true})
+		_, _ = recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).RestoreMetadata(ctx, &api.ChangeRequest{Apply: true})
 		status, err := f.jobs.GetStatus(ctx, f.user, id, 0)
 		return err == nil && status.State != api.JobRunning
 	})

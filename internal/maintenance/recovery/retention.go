@@ -10,7 +10,6 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
-	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -74,7 +73,7 @@ func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadata
 	if err := changeAllShards(ctx, records, begin); err != nil {
 		return nil, err
 	}
-	backup, err := s.administrator.TakeSnapshots(ctx, retention.Id)
+	backup, err := s.takeSnapshots(ctx, retention.Id)
 	if err != nil {
 		return nil, err
 	}
@@ -116,7 +115,7 @@ func explainEndedRetention(err error) error {
 
 // FinishBackup declares that the files of a backup are complete, and releases the earlier backups.
 func (s *Service) FinishBackup(ctx context.Context, backupID string) error {
-	id, err := topology.ParseBackupID(backupID)
+	id, err := parseBackupID(backupID)
 	if err != nil {
 		return err
 	}
@@ -136,7 +135,7 @@ func (s *Service) FinishBackup(ctx context.Context, backupID string) error {
 
 // ReleaseBackup lets the shards delete the bytes that only this backup lists. It succeeds for an unknown backup.
 func (s *Service) ReleaseBackup(ctx context.Context, backupID string) error {
-	id, err := topology.ParseBackupID(backupID)
+	id, err := parseBackupID(backupID)
 	if err != nil {
 		return err
 	}
@@ -163,7 +162,7 @@ func enforceLimits(ctx context.Context, records *metadata.Client) (endedIDs []st
 		if err := changeAllShards(ctx, records, end); err != nil {
 			return endedIDs, err
 		}
-		endedIDs = append(endedIDs, topology.FormatBackupID(total.Id))
+		endedIDs = append(endedIDs, formatBackupID(total.Id))
 	}
 	return endedIDs, nil
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -70,7 +69,7 @@ func (s *Service) readStatus(ctx context.Context) (*api.RecoveryStatus, error) {
 	}
 	for _, total := range sumBackups(states) {
 		status.Backups = append(status.Backups, api.BackupStatus{
-			ID: topology.FormatBackupID(total.Id), Time: time.UnixMilli(total.UnixMs).UTC(), State: total.getState(len(states)),
+			ID: formatBackupID(total.Id), Time: time.UnixMilli(total.UnixMs).UTC(), State: total.getState(len(states)),
 			RetainedCount: total.RetainedCount, RetainedBytes: total.RetainedBytes, MaxRetainedBytes: total.LimitBytes,
 		})
 	}

@@ -29,20 +29,22 @@ func NewAdministrator(objects *object.Service) *Administrator {
 	return &Administrator{objects: objects, member: objects.Member}
 }
 
-func newPlan() *api.ChangePlan {
+// NewPlan returns a plan whose lists encode as empty arrays.
+func NewPlan() *api.ChangePlan {
 	return &api.ChangePlan{Actions: []string{}, Warnings: []string{}, Problems: []string{}}
 }
 
-func appendFormatted(lines *[]string, format string, values ...any) {
+// AppendFormatted adds a line to one of the lists of a plan.
+func AppendFormatted(lines *[]string, format string, values ...any) {
 	*lines = append(*lines, fmt.Sprintf(format, values...))
 }
 
 // addDataLossRisk adds a way in which the change can lose a confirmed write. That is a problem unless request accepts it.
 func addDataLossRisk(plan *api.ChangePlan, request *api.ChangeRequest, format string, values ...any) {
 	if request.AcceptDataLoss {
-		appendFormatted(&plan.Warnings, format, values...)
+		AppendFormatted(&plan.Warnings, format, values...)
 	} else {
-		appendFormatted(&plan.Problems, format+", or pass --accept-data-loss", values...)
+		AppendFormatted(&plan.Problems, format+", or pass --accept-data-loss", values...)
 	}
 }
 
@@ -53,8 +55,8 @@ func checkPlan(plan *api.ChangePlan) error {
 	return nil
 }
 
-// finishPlan runs apply if request asks for it and the plan has no problem.
-func finishPlan(plan *api.ChangePlan, request *api.ChangeRequest, apply func() error) (*api.ChangePlan, error) {
+// FinishPlan runs apply if request asks for it and the plan has no problem.
+func FinishPlan(plan *api.ChangePlan, request *api.ChangeRequest, apply func() error) (*api.ChangePlan, error) {
 	if !request.Apply {
 		return plan, nil
 	}
@@ -69,12 +71,12 @@ func finishPlan(plan *api.ChangePlan, request *api.ChangeRequest, apply func() e
 }
 
 // describeChange returns one line for each group that change reassigns.
-func (v view) describeChange(change *clusterpb.TopologyChange) (lines []string) {
+func (v View) describeChange(change *clusterpb.TopologyChange) (lines []string) {
 	listMissing := func(ids, others []rpc.NodeID) string {
 		var names []string
 		for _, id := range ids {
 			if !slices.Contains(others, id) {
-				names = append(names, v.getName(id))
+				names = append(names, v.GetName(id))
 			}
 		}
 		return strings.Join(names, ", ")
@@ -84,11 +86,11 @@ func (v view) describeChange(change *clusterpb.TopologyChange) (lines []string) 
 		current, planned := v.GetReplicas(id), rpc.ConvertIDs[rpc.NodeID](group.Replicas)
 		switch removed, added := listMissing(current, planned), listMissing(planned, current); {
 		case added == "":
-			appendFormatted(&lines, "remove the replicas of %s on %s", formatGroup(id), removed)
+			AppendFormatted(&lines, "remove the replicas of %s on %s", FormatGroup(id), removed)
 		case removed == "":
-			appendFormatted(&lines, "add replicas of %s on %s", formatGroup(id), added)
+			AppendFormatted(&lines, "add replicas of %s on %s", FormatGroup(id), added)
 		default:
-			appendFormatted(&lines, "move the replicas of %s from %s to %s", formatGroup(id), removed, added)
+			AppendFormatted(&lines, "move the replicas of %s from %s to %s", FormatGroup(id), removed, added)
 		}
 	}
 	return lines
@@ -101,7 +103,7 @@ func (a *Administrator) changeAndFence(ctx context.Context, change func(context.
 	if err := change(changeCtx); err != nil {
 		return err
 	}
-	return fenceShards(ctx, a.objects.Metadata, a.member.GetMap())
+	return FenceShards(ctx, a.objects.Metadata, a.member.GetMap())
 }
 
 // SetBucket sets the copies that the bucket's blobs, the existing ones included, have in each site.

@@ -90,8 +90,8 @@ func (c *Controller) reconcileReplicas(ctx context.Context) error {
 		clear(c.health)
 		return nil
 	}
-	v := readView(ctx, c.member, clusterMap, nil)
-	if len(v.listLeaderlessGroups()) == 0 {
+	v := ReadView(ctx, c.member, clusterMap, nil)
+	if len(v.ListLeaderlessGroups()) == 0 {
 		c.generationSum.Store(v.sumShardGenerations())
 	}
 	if v.needsSiteRescan() {
@@ -118,15 +118,15 @@ func (c *Controller) reconcileReplicas(ctx context.Context) error {
 	return applyChange(ctx, c.member, change)
 }
 
-// needsSiteRescan reports whether a restore has ended before restartSiteJoin. While the control group has
+// needsSiteRescan reports whether a restore has ended before RestartSiteJoin. While the control group has
 // one voter, the later generations may be those of a forced site removal that has yet to change the map.
-func (v view) needsSiteRescan() bool {
+func (v View) needsSiteRescan() bool {
 	return len(v.GetDataSites()) > 1 && v.GetJoiningSite() == "" && v.GetLastJoiningSite() != "" &&
-		v.sumShardGenerations() > v.GetSiteReturnGenerationSum() && len(v.findLeader(cluster.ControlGroup).GetVoters()) > 1
+		v.sumShardGenerations() > v.GetSiteReturnGenerationSum() && len(v.FindLeader(cluster.ControlGroup).GetVoters()) > 1
 }
 
 // buildLayout counts a node as lost once it has been unhealthy for the delay, and no site has been unreachable for as long.
-func (c *Controller) buildLayout(v view, now time.Time) *layout {
+func (c *Controller) buildLayout(v View, now time.Time) *layout {
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
 		id := rpc.NodeID(node.Id)
 		if period, known := c.health[id]; v.isHealthy(id) && (!known || !period.healthy) {
@@ -150,7 +150,7 @@ func applyChange(ctx context.Context, member *cluster.Member, change *clusterpb.
 	return member.ChangeTopology(ctx, change)
 }
 
-func fenceShards(ctx context.Context, records *metadata.Client, clusterMap *cluster.Map) error {
+func FenceShards(ctx context.Context, records *metadata.Client, clusterMap *cluster.Map) error {
 	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	for {
@@ -173,7 +173,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		return nil
 	}
 	if epoch, generationSum := clusterMap.GetPlacementEpoch(), c.generationSum.Load(); epoch != c.fencedEpoch || generationSum != c.fencedGenerationSum {
-		if err := fenceShards(ctx, c.objects.Metadata, clusterMap); err != nil {
+		if err := FenceShards(ctx, c.objects.Metadata, clusterMap); err != nil {
 			return err
 		}
 		c.fencedEpoch, c.fencedGenerationSum, c.restoredShardCount = epoch, generationSum, 0
@@ -189,7 +189,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 			return err
 		}
 	}
-	v := readView(ctx, c.member, c.member.GetMap(), nil)
+	v := ReadView(ctx, c.member, c.member.GetMap(), nil)
 	if v.GetPlacementEpoch() != c.fencedEpoch || v.sumShardGenerations() != c.fencedGenerationSum || !v.hasConverged() {
 		return nil
 	}
@@ -197,7 +197,7 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		return err
 	}
 	// A leader with the older map would still confirm writes without the site.
-	for _, report := range v.reports {
+	for _, report := range v.Reports {
 		if !slices.Contains(report.DataSites, site) {
 			return nil
 		}
@@ -222,7 +222,7 @@ func (c *Controller) hasVerifiedCopies(ctx context.Context, shardID uint32, site
 }
 
 // isRepairing reports whether a storage node of site that a record names may have lost copies since their scan.
-func (c *Controller) isRepairing(ctx context.Context, v view, site string) (bool, error) {
+func (c *Controller) isRepairing(ctx context.Context, v View, site string) (bool, error) {
 	generationSum := v.sumShardGenerations()
 	counts, err := countReferencedCopies(ctx, c.objects.Metadata, listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
 		status := c.member.GetNodeStatus(rpc.NodeID(node.Id))

@@ -24,17 +24,17 @@ func (a *Administrator) setCordon(ctx context.Context, name string, request *api
 	if err != nil {
 		return nil, err
 	}
-	id, plan := rpc.NodeID(node.Id), newPlan()
+	id, plan := rpc.NodeID(node.Id), NewPlan()
 	if isCordoned {
-		appendFormatted(&plan.Actions, "start no task on %s, and let its %d running tasks end", name, a.member.GetNodeStatus(id).GetRunningTaskCount())
+		AppendFormatted(&plan.Actions, "start no task on %s, and let its %d running tasks end", name, a.member.GetNodeStatus(id).GetRunningTaskCount())
 	} else {
-		appendFormatted(&plan.Actions, "start tasks on %s again", name)
+		AppendFormatted(&plan.Actions, "start tasks on %s again", name)
 	}
 	if !node.HasRole(clusterpb.Role_ROLE_STORAGE) {
-		appendFormatted(&plan.Warnings, "node %q has no storage role, and runs no task", name)
+		AppendFormatted(&plan.Warnings, "node %q has no storage role, and runs no task", name)
 	}
 	checkNotRemoved(plan, node)
-	return finishPlan(plan, request, func() error {
+	return FinishPlan(plan, request, func() error {
 		ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 		defer cancel()
 		return a.member.SetNodeCordon(ctx, id, isCordoned)

@@ -2,7 +2,7 @@
 //
 // The Controller runs on the leader of the control group. It rebuilds the replicas of lost and draining
 // nodes, spreads replicas evenly, fences the shards after a change, and completes the restoration of a
-// site. The Administrator runs on gateways. Package maintenance moves the bytes.
+// site. The Administrator runs on gateways. Package maintenance moves the bytes, and package recovery restores lost metadata.
 //
 // # Invariants
 //

@@ -11,7 +11,8 @@ import (
 // maxListedNames bounds the names in one line of a status.
 const maxListedNames = 4
 
-func formatNames(names []string) string {
+// FormatNames joins the first few names.
+func FormatNames(names []string) string {
 	if len(names) > maxListedNames {
 		return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNames], ", "), len(names)-maxListedNames)
 	}
@@ -105,7 +106,7 @@ func evaluateHealth(status *api.ClusterStatus, storageShortages ...string) {
 			if len(status.Problems) == 0 {
 				status.Health = []string{api.HealthUnavailable, api.HealthReadOnly, api.HealthDegraded}[index]
 			}
-			appendFormatted(&status.Problems, "%s: %s", description, formatNames(level.names[description]))
+			AppendFormatted(&status.Problems, "%s: %s", description, FormatNames(level.names[description]))
 		}
 	}
 }

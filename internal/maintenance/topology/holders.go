@@ -29,7 +29,7 @@ func listStorageNodes(clusterMap *cluster.Map, isSelected func(*clusterpb.Node) 
 
 // countReferencedCopies counts the records that name each of nodes, up to limit in each shard. It omits the nodes that none names.
 func countReferencedCopies(ctx context.Context, records *metadata.Client, nodes []rpc.NodeID, limit int) (map[rpc.NodeID]uint64, error) {
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
 	var mutex sync.Mutex
 	counts := map[rpc.NodeID]uint64{}
@@ -57,9 +57,9 @@ func isReconciling(status *clusterpb.NodeStatus, generationSum uint64) bool {
 }
 
 // sumShardGenerations counts the forced recoveries and restores of the shards that have a leader.
-func (v view) sumShardGenerations() (generationSum uint64) {
+func (v View) sumShardGenerations() (generationSum uint64) {
 	for shardID := range v.GetShardCount() {
-		generation, _ := consensus.SplitTerm(v.findLeader(cluster.GetShardGroup(shardID)).GetTerm())
+		generation, _ := consensus.SplitTerm(v.FindLeader(cluster.GetShardGroup(shardID)).GetTerm())
 		generationSum += generation
 	}
 	return generationSum
@@ -70,7 +70,7 @@ type unconfirmedHolders struct {
 	removed, reconciling map[rpc.NodeID]uint64
 }
 
-func (a *Administrator) findUnconfirmedHolders(ctx context.Context, v view) (holders unconfirmedHolders, err error) {
+func (a *Administrator) findUnconfirmedHolders(ctx context.Context, v View) (holders unconfirmedHolders, err error) {
 	if holders.removed, err = countReferencedCopies(ctx, a.objects.Metadata, listStorageNodes(v.Map, isRemoved), sampledCopyCount); err != nil {
 		return holders, err
 	}

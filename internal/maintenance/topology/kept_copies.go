@@ -16,7 +16,7 @@ const keptCopiesTimeout = 3 * time.Second
 
 // describeKeptCopies adds a risk to plan if site has, or may have, copies that await salvage. A lost site must stay removable,
 // so a pending salvage counts only if site has confirmed writes alone. Otherwise the other site has those copies too.
-func (a *Administrator) describeKeptCopies(ctx context.Context, plan *api.ChangePlan, request *api.ChangeRequest, v view, site string) {
+func (a *Administrator) describeKeptCopies(ctx context.Context, plan *api.ChangePlan, request *api.ChangeRequest, v View, site string) {
 	const advice = "run 'mobula admin salvage' and then 'mobula admin gc --delete-kept'"
 	if v.IsSalvagePending() && v.GetLastJoiningSite() != "" && v.GetLastJoiningSite() != site {
 		addDataLossRisk(plan, request, "site %q has confirmed writes alone, and may have the only copies of those that a recovery has undone; %s", site, advice)

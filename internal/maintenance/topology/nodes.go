@@ -21,7 +21,7 @@ const verifyByteLimit = 1 << 30
 
 // departure describes a node that is to be drained or removed.
 type departure struct {
-	view
+	View
 	node       *clusterpb.Node
 	id         rpc.NodeID
 	isLive     bool
@@ -49,7 +49,7 @@ func (a *Administrator) inspectDeparture(ctx context.Context, name string, isFor
 	if err != nil {
 		return nil, err
 	}
-	d := &departure{view: view{Map: a.member.GetMap()}, node: node, id: rpc.NodeID(node.Id), plan: newPlan()}
+	d := &departure{View: View{Map: a.member.GetMap()}, node: node, id: rpc.NodeID(node.Id), plan: NewPlan()}
 	d.isLive = a.member.IsLive(d.id)
 	if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
 		var byteLimit int64
@@ -66,7 +66,7 @@ func (a *Administrator) inspectDeparture(ctx context.Context, name string, isFor
 	}
 	if node.HasRole(clusterpb.Role_ROLE_METADATA) {
 		for count := 1; ; count++ {
-			d.view = readView(ctx, a.member, d.Map, nil)
+			d.View = ReadView(ctx, a.member, d.Map, nil)
 			l := d.buildLayout(func(id rpc.NodeID) bool { return id == d.id })
 			planned := planReplicas(l)
 			d.change, d.plan.ReplicaCount = d.buildChange(planned), l.countReplicas()[d.id]
@@ -89,16 +89,16 @@ func (a *Administrator) listOtherTargets(d *departure) []rpc.NodeID {
 // listShortages says what the other nodes of the site cannot take over.
 func (a *Administrator) listShortages(d *departure) (shortages []string) {
 	if d.strandedCount > 0 {
-		appendFormatted(&shortages, "site %q has no other healthy metadata node for %d of the node's replicas", d.node.Site, d.strandedCount)
+		AppendFormatted(&shortages, "site %q has no other healthy metadata node for %d of the node's replicas", d.node.Site, d.strandedCount)
 	}
 	if !d.node.HasRole(clusterpb.Role_ROLE_STORAGE) || !slices.Contains(d.GetDataSites(), d.node.Site) {
 		return shortages
 	}
 	if count, requiredCount := len(a.listOtherTargets(d)), d.countMaxCopiesPerSite(); count < requiredCount {
-		appendFormatted(&shortages, "site %q would have %d live and active storage nodes, and writes need %d", d.node.Site, count, requiredCount)
+		AppendFormatted(&shortages, "site %q would have %d live and active storage nodes, and writes need %d", d.node.Site, count, requiredCount)
 	}
 	if uint64(d.plan.ByteCount) > d.plan.FreeBytes {
-		appendFormatted(&shortages, "the node's %s do not fit into the %s that are free on the other nodes of site %q",
+		AppendFormatted(&shortages, "the node's %s do not fit into the %s that are free on the other nodes of site %q",
 			humanize.IBytes(uint64(d.plan.ByteCount)), humanize.IBytes(d.plan.FreeBytes), d.node.Site)
 	}
 	return shortages
@@ -106,7 +106,7 @@ func (a *Administrator) listShortages(d *departure) (shortages []string) {
 
 func (d *departure) describeMoves() {
 	if d.plan.CopyCount > 0 {
-		appendFormatted(&d.plan.Actions, "move %d copies (%s) to other nodes of site %q, which have %s free",
+		AppendFormatted(&d.plan.Actions, "move %d copies (%s) to other nodes of site %q, which have %s free",
 			d.plan.CopyCount, humanize.IBytes(uint64(d.plan.ByteCount)), d.node.Site, humanize.IBytes(d.plan.FreeBytes))
 	}
 	if d.change != nil {
@@ -124,7 +124,7 @@ func (a *Administrator) DrainNode(ctx context.Context, name string, request *api
 	if err != nil {
 		return nil, err
 	}
-	appendFormatted(&d.plan.Actions, "place no new copy or replica on %s", name)
+	AppendFormatted(&d.plan.Actions, "place no new copy or replica on %s", name)
 	d.describeMoves()
 	if shortages := a.listShortages(d); request.Force {
 		d.plan.Warnings = append(d.plan.Warnings, shortages...)
@@ -132,12 +132,12 @@ func (a *Administrator) DrainNode(ctx context.Context, name string, request *api
 		d.plan.Problems = append(d.plan.Problems, shortages...)
 	}
 	checkNotRemoved(d.plan, d.node)
-	return finishPlan(d.plan, request, func() error { return a.setNodeState(ctx, d.id, clusterpb.NodeState_NODE_STATE_DRAINING) })
+	return FinishPlan(d.plan, request, func() error { return a.setNodeState(ctx, d.id, clusterpb.NodeState_NODE_STATE_DRAINING) })
 }
 
 func checkNotRemoved(plan *api.ChangePlan, node *clusterpb.Node) {
 	if node.State == clusterpb.NodeState_NODE_STATE_REMOVED {
-		appendFormatted(&plan.Problems, "node %q has been removed", node.Name)
+		AppendFormatted(&plan.Problems, "node %q has been removed", node.Name)
 	}
 }
 
@@ -147,10 +147,10 @@ func (a *Administrator) UndrainNode(ctx context.Context, name string, request *a
 	if err != nil {
 		return nil, err
 	}
-	plan := newPlan()
-	appendFormatted(&plan.Actions, "place new copies and replicas on %s again", name)
+	plan := NewPlan()
+	AppendFormatted(&plan.Actions, "place new copies and replicas on %s again", name)
 	checkNotRemoved(plan, node)
-	return finishPlan(plan, request, func() error { return a.setNodeState(ctx, rpc.NodeID(node.Id), clusterpb.NodeState_NODE_STATE_ACTIVE) })
+	return FinishPlan(plan, request, func() error { return a.setNodeState(ctx, rpc.NodeID(node.Id), clusterpb.NodeState_NODE_STATE_ACTIVE) })
 }
 
 // planNodeRemoval refuses a node that holds a referenced copy or a replica, unless it is dead and the request has Force.
@@ -160,24 +160,24 @@ func (a *Administrator) planNodeRemoval(ctx context.Context, name string, reques
 		return nil, err
 	}
 	plan := d.plan
-	appendFormatted(&plan.Actions, "remove %s permanently; its name cannot join again", name)
+	AppendFormatted(&plan.Actions, "remove %s permanently; its name cannot join again", name)
 	if d.node.State == clusterpb.NodeState_NODE_STATE_REMOVED {
 		return d, nil
 	}
 	if d.node.HasRole(clusterpb.Role_ROLE_GATEWAY) {
-		appendFormatted(&plan.Actions, "stop searching the audit records of %s, which lie only in its data directory", name)
+		AppendFormatted(&plan.Actions, "stop searching the audit records of %s, which lie only in its data directory", name)
 	}
 	replicaCount := plan.ReplicaCount
-	if report := d.reports[d.id]; report != nil && report.DiskProblem == "" {
+	if report := d.Reports[d.id]; report != nil && report.DiskProblem == "" {
 		// The node deletes a replica once its group has removed it.
 		replicaCount = max(replicaCount, len(report.Replicas))
 	}
 	switch {
 	case plan.CopyCount == 0 && replicaCount == 0:
-	case d.isLive || d.reports[d.id] != nil:
-		appendFormatted(&plan.Problems, "node %q is live and holds %d referenced copies and %d replicas; drain it and wait until it holds none", name, plan.CopyCount, replicaCount)
+	case d.isLive || d.Reports[d.id] != nil:
+		AppendFormatted(&plan.Problems, "node %q is live and holds %d referenced copies and %d replicas; drain it and wait until it holds none", name, plan.CopyCount, replicaCount)
 	case !request.Force:
-		appendFormatted(&plan.Problems, "node %q is down and holds %d referenced copies and %d replicas; wait until they are rebuilt, or force the removal", name, plan.CopyCount, replicaCount)
+		AppendFormatted(&plan.Problems, "node %q is down and holds %d referenced copies and %d replicas; wait until they are rebuilt, or force the removal", name, plan.CopyCount, replicaCount)
 	default:
 		if count := d.references.SoleCopyCount; count > 0 {
 			addDataLossRisk(plan, request, "%d of the node's copies have no other intact copy on a live node, and are lost with it; start the node if its disk is intact", count)
@@ -208,7 +208,7 @@ func (a *Administrator) RemoveNode(ctx context.Context, name string, request *ap
 	if err != nil {
 		return nil, err
 	}
-	return finishPlan(d.plan, request, func() error {
+	return FinishPlan(d.plan, request, func() error {
 		if d.node.State == clusterpb.NodeState_NODE_STATE_REMOVED {
 			return nil
 		}
@@ -220,7 +220,7 @@ func (a *Administrator) RemoveNode(ctx context.Context, name string, request *ap
 		if err != nil {
 			return err
 		}
-		_, err = finishPlan(fenced.plan, request, func() error {
+		_, err = FinishPlan(fenced.plan, request, func() error {
 			if len(fenced.change.GetGroups()) > 0 {
 				if err := applyChange(ctx, a.member, fenced.change); err != nil {
 					return err

@@ -94,22 +94,22 @@ func TestPlanningKeepsEachSitesShareAndConverges(t *testing.T) {
 }
 
 func TestPlanPromotionChoosesTheMostCurrentLog(t *testing.T) {
-	newSurvivor := func(node rpc.NodeID, lastTerm, lastIndex uint64) survivor {
-		return survivor{node, node < 20, &clusterpb.ReplicaReport{Term: lastTerm + uint64(node), LastTerm: lastTerm, LastIndex: lastIndex}}
+	newSurvivor := func(node rpc.NodeID, lastTerm, lastIndex uint64) Replica {
+		return Replica{node, node < 20, &clusterpb.ReplicaReport{Term: lastTerm + uint64(node), LastTerm: lastTerm, LastIndex: lastIndex}}
 	}
-	chosen, err := planPromotion([]survivor{newSurvivor(11, 4, 900), newSurvivor(12, 5, 100), newSurvivor(31, 5, 100)})
+	chosen, err := planPromotion([]Replica{newSurvivor(11, 4, 900), newSurvivor(12, 5, 100), newSurvivor(31, 5, 100)})
 	require.NoError(t, err)
-	require.Equal(t, rpc.NodeID(12), chosen.node)
+	require.Equal(t, rpc.NodeID(12), chosen.Node)
 	require.Equal(t, uint64(36), chosen.highestTerm)
 
 	witness := newSurvivor(31, 5, 101)
-	chosen, err = planPromotion([]survivor{newSurvivor(12, 5, 100), witness})
+	chosen, err = planPromotion([]Replica{newSurvivor(12, 5, 100), witness})
 	require.NoError(t, err)
-	require.Equal(t, rpc.NodeID(31), chosen.node)
+	require.Equal(t, rpc.NodeID(31), chosen.Node)
 
 	witness.NeedsSnapshot = true
-	_, err = planPromotion([]survivor{newSurvivor(12, 5, 100), witness})
+	_, err = planPromotion([]Replica{newSurvivor(12, 5, 100), witness})
 	require.ErrorContains(t, err, "no database")
-	_, err = planPromotion([]survivor{newSurvivor(11, 1, emptyLogIndex)})
+	_, err = planPromotion([]Replica{newSurvivor(11, 1, EmptyLogIndex)})
 	require.ErrorContains(t, err, "no replica with data")
 }

@@ -19,7 +19,7 @@ const maxComparedSetCount = 8
 
 // describeTools names the live nodes that lack gawk, and those whose programs differ from the commonest set.
 // Either makes a task's result depend on its node. Nodes with equal programs cost no call.
-func (a *Administrator) describeTools(ctx context.Context, v view) (warnings []string) {
+func (a *Administrator) describeTools(ctx context.Context, v View) (warnings []string) {
 	namesByDigest := map[uint64][]string{}
 	var withoutGawk []string
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
@@ -32,7 +32,7 @@ func (a *Administrator) describeTools(ctx context.Context, v view) (warnings []s
 		}
 	}
 	if slices.Sort(withoutGawk); len(withoutGawk) > 0 {
-		appendFormatted(&warnings, "awk is not gawk, so tasks without an image fail, on %s", formatNames(withoutGawk))
+		AppendFormatted(&warnings, "awk is not gawk, so tasks without an image fail, on %s", FormatNames(withoutGawk))
 	}
 	if len(namesByDigest) <= 1 {
 		return warnings
@@ -45,17 +45,17 @@ func (a *Administrator) describeTools(ctx context.Context, v view) (warnings []s
 	})
 	programs := a.fetchPrograms(ctx, sets[:min(len(sets), maxComparedSetCount)])
 	for index := 1; index < len(programs); index++ {
-		appendFormatted(&warnings, "tools on %s differ from those on %s%s", formatNames(sets[index]), formatNames(sets[0]), comparePrograms(programs[0], programs[index]))
+		AppendFormatted(&warnings, "tools on %s differ from those on %s%s", FormatNames(sets[index]), FormatNames(sets[0]), comparePrograms(programs[0], programs[index]))
 	}
 	if len(sets) > len(programs) {
-		appendFormatted(&warnings, "tools also differ on %s", formatNames(slices.Concat(sets[len(programs):]...)))
+		AppendFormatted(&warnings, "tools also differ on %s", FormatNames(slices.Concat(sets[len(programs):]...)))
 	}
 	return warnings
 }
 
 // fetchPrograms asks the first node of each set. The map of a node that does not answer is nil.
 func (a *Administrator) fetchPrograms(ctx context.Context, sets [][]string) []map[string]int64 {
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
 	programs := make([]map[string]int64, len(sets))
 	var calls sync.WaitGroup
@@ -90,7 +90,7 @@ func comparePrograms(expected, actual map[string]int64) string {
 	}
 	var parts []string
 	for _, description := range differences.descriptions {
-		parts = append(parts, description+": "+formatNames(differences.names[description]))
+		parts = append(parts, description+": "+FormatNames(differences.names[description]))
 	}
 	if len(parts) == 0 {
 		return ""

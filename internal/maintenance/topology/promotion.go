@@ -9,12 +9,16 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// emptyLogIndex is the last index of a log without entries.
-const emptyLogIndex = 1
+// EmptyLogIndex is the last index of a log without entries.
+const EmptyLogIndex = 1
 
-// survivor is a replica that answered.
-type survivor struct {
-	node rpc.NodeID
+// SuspensionWarning is part of the plan of each recovery of the control group.
+const SuspensionWarning = "every access key but this request's is suspended, because revocations of keys, grants and memberships may be undone; " +
+	"repeat those, and run 'mobula admin key resume --all'"
+
+// Replica is a replica that answered.
+type Replica struct {
+	Node rpc.NodeID
 	// inSurvivingSite is set in the data site that remains.
 	inSurvivingSite bool
 	*clusterpb.ReplicaReport
@@ -22,19 +26,19 @@ type survivor struct {
 
 // promotion names the replica from which a group without a quorum continues.
 type promotion struct {
-	survivor
+	Replica
 	highestTerm uint64
 }
 
 // planPromotion chooses the most current log, by Raft's order. A write is confirmed only after a replica of each data
 // site has acknowledged an entry of the leader's term at or after it. So that log holds every confirmed write
 // if all voters of the surviving site are among survivors, with their disks.
-func planPromotion(survivors []survivor) (promotion, error) {
-	survivors = slices.DeleteFunc(slices.Clone(survivors), func(s survivor) bool { return s.LastIndex <= emptyLogIndex })
+func planPromotion(survivors []Replica) (promotion, error) {
+	survivors = slices.DeleteFunc(slices.Clone(survivors), func(s Replica) bool { return s.LastIndex <= EmptyLogIndex })
 	if len(survivors) == 0 {
 		return promotion{}, fmt.Errorf("no replica with data answers")
 	}
-	getPreference := func(s survivor) (preference int) {
+	getPreference := func(s Replica) (preference int) {
 		if s.Failure == "" && !s.NeedsSnapshot {
 			preference += 2
 		}
@@ -43,9 +47,9 @@ func planPromotion(survivors []survivor) (promotion, error) {
 		}
 		return preference
 	}
-	best := promotion{survivor: slices.MaxFunc(survivors, func(a, b survivor) int {
+	best := promotion{Replica: slices.MaxFunc(survivors, func(a, b Replica) int {
 		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex),
-			cmp.Compare(getPreference(a), getPreference(b)), cmp.Compare(a.node, b.node))
+			cmp.Compare(getPreference(a), getPreference(b)), cmp.Compare(a.Node, b.Node))
 	})}
 	for _, s := range survivors {
 		best.highestTerm = max(best.highestTerm, s.Term)

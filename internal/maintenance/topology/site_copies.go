@@ -19,7 +19,7 @@ type copyTotals struct{ copyCount, byteCount int64 }
 func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
 
 // sumStoredCopies adds up the last heartbeats of a site's storage nodes.
-func (a *Administrator) sumStoredCopies(v view, site string, includesDownNodes bool) (totals copyTotals) {
+func (a *Administrator) sumStoredCopies(v View, site string, includesDownNodes bool) (totals copyTotals) {
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
 		if id := rpc.NodeID(node.Id); node.Site == site && (includesDownNodes || a.member.IsStoreLive(id)) {
 			status := a.member.GetNodeStatus(id)
@@ -31,7 +31,7 @@ func (a *Administrator) sumStoredCopies(v view, site string, includesDownNodes b
 }
 
 // sumSingleCopies counts the blobs with one copy in the lone site. isComplete is false until the leader of each shard has scanned it.
-func (a *Administrator) sumSingleCopies(v view) (totals copyTotals, isComplete bool) {
+func (a *Administrator) sumSingleCopies(v View) (totals copyTotals, isComplete bool) {
 	var shardCount uint32
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
 		if id := rpc.NodeID(node.Id); a.member.IsLive(id) {
@@ -45,14 +45,14 @@ func (a *Administrator) sumSingleCopies(v view) (totals copyTotals, isComplete b
 }
 
 // estimateSingleCopies returns an upper bound while the shards have not been counted.
-func (a *Administrator) estimateSingleCopies(v view, site string) copyTotals {
+func (a *Administrator) estimateSingleCopies(v View, site string) copyTotals {
 	if totals, isComplete := a.sumSingleCopies(v); isComplete {
 		return totals
 	}
 	return a.sumStoredCopies(v, site, true)
 }
 
-func (a *Administrator) annotateSingleCopies(v view, status *api.ClusterStatus) {
+func (a *Administrator) annotateSingleCopies(v View, status *api.ClusterStatus) {
 	if v.HasLoneSite() {
 		totals, isComplete := a.sumSingleCopies(v)
 		status.SingleCopyCount, status.SingleCopyBytes, status.MoreMayHaveSingleCopy = totals.copyCount, totals.byteCount, !isComplete
@@ -73,9 +73,9 @@ func findSingleCopyProblems(status *api.ClusterStatus, degraded *findings) {
 }
 
 // describeSecondCopies adds what the removal of removedSite does to the existing objects.
-func (a *Administrator) describeSecondCopies(plan *api.ChangePlan, v view, removedSite, site string, isTemporary bool) {
-	appendFormatted(&plan.Actions, "keep the copies in site %q, for 'mobula admin site add'", removedSite)
-	appendFormatted(&plan.Warnings, "until site %q is added again, the loss of site %q loses data", removedSite, site)
+func (a *Administrator) describeSecondCopies(plan *api.ChangePlan, v View, removedSite, site string, isTemporary bool) {
+	AppendFormatted(&plan.Actions, "keep the copies in site %q, for 'mobula admin site add'", removedSite)
+	AppendFormatted(&plan.Warnings, "until site %q is added again, the loss of site %q loses data", removedSite, site)
 	var spaceBytes int64
 	for _, id := range listStorageTargets(a.member, v.Map, site) {
 		plan.FreeBytes += a.member.GetNodeStatus(id).GetFreeBytes()
@@ -83,22 +83,22 @@ func (a *Administrator) describeSecondCopies(plan *api.ChangePlan, v view, remov
 	}
 	single := a.estimateSingleCopies(v, site)
 	if isTemporary {
-		appendFormatted(&plan.Warnings, "about %d objects (%s) keep one copy in site %q, and are unreadable while its node is down",
+		AppendFormatted(&plan.Warnings, "about %d objects (%s) keep one copy in site %q, and are unreadable while its node is down",
 			single.copyCount, formatBytes(single.byteCount), site)
 		return
 	}
 	plan.CopyCount, plan.ByteCount = single.copyCount, single.byteCount
 	if single.byteCount > spaceBytes {
 		plan.CopyCount, plan.ByteCount = int64(float64(single.copyCount)*float64(spaceBytes)/float64(single.byteCount)), spaceBytes
-		appendFormatted(&plan.Warnings, "second copies stop at %d%% full, so about %s of %s keep one copy in site %q; add storage nodes",
+		AppendFormatted(&plan.Warnings, "second copies stop at %d%% full, so about %s of %s keep one copy in site %q; add storage nodes",
 			cluster.ExtraCopyFillPercent, formatBytes(single.byteCount-spaceBytes), formatBytes(single.byteCount), site)
 	}
-	appendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free",
+	AppendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free",
 		plan.CopyCount, formatBytes(plan.ByteCount), site, formatBytes(int64(plan.FreeBytes)))
 }
 
 // describeSiteReturn adds what site has to receive from loneSite. Its nodes may still hold copies of deleted objects.
-func (a *Administrator) describeSiteReturn(plan *api.ChangePlan, v view, site, loneSite string) {
+func (a *Administrator) describeSiteReturn(plan *api.ChangePlan, v View, site, loneSite string) {
 	stored, single, retained := a.sumStoredCopies(v, loneSite, true), a.estimateSingleCopies(v, loneSite), a.sumStoredCopies(v, site, false)
 	// All blobs but the single ones are stored twice.
 	plan.CopyCount = max((stored.copyCount+single.copyCount)/loneSiteCopyCount-retained.copyCount, 0)
@@ -107,16 +107,16 @@ func (a *Administrator) describeSiteReturn(plan *api.ChangePlan, v view, site, l
 		plan.FreeBytes += a.member.GetNodeStatus(id).GetFreeBytes()
 	}
 	size, free := formatBytes(plan.ByteCount), formatBytes(int64(plan.FreeBytes))
-	appendFormatted(&plan.Actions, "verify and keep the %d copies (%s) that site %q holds", retained.copyCount, formatBytes(retained.byteCount), site)
-	appendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free", plan.CopyCount, size, site, free)
+	AppendFormatted(&plan.Actions, "verify and keep the %d copies (%s) that site %q holds", retained.copyCount, formatBytes(retained.byteCount), site)
+	AppendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free", plan.CopyCount, size, site, free)
 	if uint64(plan.ByteCount) > plan.FreeBytes {
-		appendFormatted(&plan.Warnings, "%s do not fit into the %s that are free in site %q; add storage nodes", size, free, site)
+		AppendFormatted(&plan.Warnings, "%s do not fit into the %s that are free in site %q; add storage nodes", size, free, site)
 	}
 	downNodes := listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
 		return node.Site == site && isActive(node) && !a.member.IsStoreLive(rpc.NodeID(node.Id))
 	})
 	if len(downNodes) > 0 {
-		appendFormatted(&plan.Warnings, "%d storage nodes of site %q are down, and their copies are made again after the repair delay; "+
+		AppendFormatted(&plan.Warnings, "%d storage nodes of site %q are down, and their copies are made again after the repair delay; "+
 			"start them first, or drain them if they are lost", len(downNodes), site)
 	}
 }

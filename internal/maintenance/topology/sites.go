@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// quorumTimeout bounds the wait for a majority before the cached map is used.
-	quorumTimeout = 2 * time.Second
+	// QuorumTimeout bounds the wait for a majority before the cached map is used.
+	QuorumTimeout = 2 * time.Second
 	// electionTimeout is how long a group may lack a leader before a removal counts it as without a quorum.
 	electionTimeout      = 4 * time.Second
 	electionPollInterval = 250 * time.Millisecond
@@ -27,16 +27,16 @@ const (
 	voterRemovalTimeout  = 10 * time.Second
 )
 
-// refreshView returns a view even if there is no majority, with the error of reading the map.
-func (a *Administrator) refreshView(ctx context.Context) (view, error) {
-	refreshCtx, cancel := context.WithTimeout(ctx, quorumTimeout)
+// RefreshView returns a view even if there is no majority, with the error of reading the map.
+func (a *Administrator) RefreshView(ctx context.Context) (View, error) {
+	refreshCtx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
 	_, err := a.member.RefreshMap(refreshCtx)
-	return readView(ctx, a.member, a.member.GetMapWithTopology(), nil), err
+	return ReadView(ctx, a.member, a.member.GetMapWithTopology(), nil), err
 }
 
 // findOtherSite returns the configured data site that is not site.
-func (v view) findOtherSite(site string) (string, error) {
+func (v View) findOtherSite(site string) (string, error) {
 	sites := v.GetConfiguredDataSites()
 	index := slices.Index(sites, site)
 	if index < 0 {
@@ -46,9 +46,9 @@ func (v view) findOtherSite(site string) (string, error) {
 }
 
 // isDataSite consults the newest topology that any node has, as the gateway's may predate a removal.
-func (v view) isDataSite(site string) bool {
+func (v View) isDataSite(site string) bool {
 	version, sites := v.GetTopologyVersion(), v.GetDataSites()
-	for _, report := range v.reports {
+	for _, report := range v.Reports {
 		if report.TopologyVersion > version {
 			version, sites = report.TopologyVersion, report.DataSites
 		}
@@ -56,37 +56,37 @@ func (v view) isDataSite(site string) bool {
 	return slices.Contains(sites, site)
 }
 
-func (v view) planPromotion(group consensus.GroupID, survivingSite string) (promotion, error) {
-	var survivors []survivor
-	for id, report := range v.reports {
+func (v View) planPromotion(group consensus.GroupID, survivingSite string) (promotion, error) {
+	var survivors []Replica
+	for id, report := range v.Reports {
 		if replica := report.FindReplica(uint32(group)); replica != nil {
-			survivors = append(survivors, survivor{id, v.GetNode(id).GetSite() == survivingSite, replica})
+			survivors = append(survivors, Replica{id, v.GetNode(id).GetSite() == survivingSite, replica})
 		}
 	}
 	return planPromotion(survivors)
 }
 
 // describePromotions adds the forced recovery of groups to plan.
-func (v view) describePromotions(plan *api.ChangePlan, request *api.ChangeRequest, groups []consensus.GroupID, survivingSite string) {
+func (v View) describePromotions(plan *api.ChangePlan, request *api.ChangeRequest, groups []consensus.GroupID, survivingSite string) {
 	var missing, restarted []string
 	for _, group := range groups {
 		chosen, err := v.planPromotion(group, survivingSite)
 		if err != nil {
-			appendFormatted(&plan.Problems, "%s cannot be recovered: %v", formatGroup(group), err)
+			AppendFormatted(&plan.Problems, "%s cannot be recovered: %v", FormatGroup(group), err)
 			continue
 		}
-		appendFormatted(&plan.Actions, "recover %s without a quorum from %s (index %d)", formatGroup(group), v.getName(chosen.node), chosen.LastIndex)
+		AppendFormatted(&plan.Actions, "recover %s without a quorum from %s (index %d)", FormatGroup(group), v.GetName(chosen.Node), chosen.LastIndex)
 		// The chosen replica may not have applied the latest change of its group's voters.
 		for _, id := range slices.Concat(rpc.ConvertIDs[rpc.NodeID](chosen.Voters), v.GetReplicas(group)) {
-			switch replica := v.reports[id].FindReplica(uint32(group)); {
+			switch replica := v.Reports[id].FindReplica(uint32(group)); {
 			case v.GetNode(id).GetSite() != survivingSite:
-			case slices.Contains(v.reports[id].GetOnceUnassignedGroups(), uint32(group)) && replica.GetDiscardCount() == 0 && !slices.Contains(chosen.Voters, uint32(id)):
+			case slices.Contains(v.Reports[id].GetOnceUnassignedGroups(), uint32(group)) && replica.GetDiscardCount() == 0 && !slices.Contains(chosen.Voters, uint32(id)):
 				// The replica is being added, and has all that it has ever acknowledged.
-			case replica.GetLastIndex() <= emptyLogIndex:
-				missing = append(missing, v.getName(id))
+			case replica.GetLastIndex() <= EmptyLogIndex:
+				missing = append(missing, v.GetName(id))
 			case replica.Recovering:
 				// Without a quorum, nothing tells an old or damaged log from a current one.
-				restarted = append(restarted, v.getName(id))
+				restarted = append(restarted, v.GetName(id))
 			}
 		}
 	}
@@ -101,7 +101,7 @@ func (v view) describePromotions(plan *api.ChangePlan, request *api.ChangeReques
 }
 
 // planSiteRemoval assigns the replicas to the healthy nodes of the surviving site and of the witness.
-func (v view) planSiteRemoval(survivingSite string) *clusterpb.TopologyChange {
+func (v View) planSiteRemoval(survivingSite string) *clusterpb.TopologyChange {
 	l := v.buildLayout(func(id rpc.NodeID) bool { return !v.isHealthy(id) })
 	l.replicaSites = []string{survivingSite}
 	change := v.buildChange(planReplicas(l))
@@ -112,45 +112,45 @@ func (v view) planSiteRemoval(survivingSite string) *clusterpb.TopologyChange {
 // RemoveSite lets the other data site confirm writes alone. Force first recovers the groups that have no quorum.
 func (a *Administrator) RemoveSite(ctx context.Context, site string, request *api.ChangeRequest) (*api.ChangePlan, error) {
 	deadline := time.Now().Add(electionTimeout)
-	v, _ := a.refreshView(ctx) // The lack of a leader is reported below.
+	v, _ := a.RefreshView(ctx) // The lack of a leader is reported below.
 	survivingSite, err := v.findOtherSite(site)
 	if err != nil {
 		return nil, err
 	}
-	for len(v.listLeaderlessGroups()) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, electionPollInterval) == nil {
-		v = readView(ctx, a.member, a.member.GetMapWithTopology(), nil)
+	for len(v.ListLeaderlessGroups()) > 0 && time.Now().Before(deadline) && wait.Sleep(ctx, electionPollInterval) == nil {
+		v = ReadView(ctx, a.member, a.member.GetMapWithTopology(), nil)
 	}
 	// A leader that only the witness hears has a quorum, and hands over once it has seen the change. After the wait, no follower still names a dead one.
-	plan, leaderless := newPlan(), slices.DeleteFunc(v.listLeaderlessGroups(), func(group consensus.GroupID) bool { return v.findFollower(group) != nil })
+	plan, leaderless := NewPlan(), slices.DeleteFunc(v.ListLeaderlessGroups(), func(group consensus.GroupID) bool { return v.findFollower(group) != nil })
 	switch {
 	case !v.isDataSite(survivingSite):
-		appendFormatted(&plan.Problems, "site %q is the only data site", site)
+		AppendFormatted(&plan.Problems, "site %q is the only data site", site)
 	case v.GetJoiningSite() == survivingSite && !request.Force:
-		appendFormatted(&plan.Problems, "site %q is still being restored, and some objects exist in %q only; wait, or force the removal if %q is lost", survivingSite, site, site)
+		AppendFormatted(&plan.Problems, "site %q is still being restored, and some objects exist in %q only; wait, or force the removal if %q is lost", survivingSite, site, site)
 	case v.GetJoiningSite() == survivingSite:
 		addDataLossRisk(plan, request, "site %q is still being restored, and the objects that exist in %q only become unreadable; wait for that site", survivingSite, site)
 	}
 	if !slices.ContainsFunc(v.ListNodes(clusterpb.Role_ROLE_METADATA), func(node *clusterpb.Node) bool {
 		return node.Site == survivingSite && v.isHealthy(rpc.NodeID(node.Id))
 	}) {
-		appendFormatted(&plan.Problems, "no metadata node of site %q answers; use a gateway of that site", survivingSite)
+		AppendFormatted(&plan.Problems, "no metadata node of site %q answers; use a gateway of that site", survivingSite)
 	}
 	if request.Force {
 		v.describePromotions(plan, request, leaderless, survivingSite)
 		if slices.Contains(leaderless, cluster.ControlGroup) {
-			plan.Warnings = append(plan.Warnings, suspensionWarning)
+			plan.Warnings = append(plan.Warnings, SuspensionWarning)
 		}
 		if len(leaderless) > 0 && !a.member.IsSiteReachable(site) && !a.member.IsSiteReachable(v.GetWitnessSite()) {
-			appendFormatted(&plan.Warnings, "if site %q is only cut off, it serves stale reads, and if it removes %q too, the sites diverge and cannot be merged", site, survivingSite)
+			AppendFormatted(&plan.Warnings, "if site %q is only cut off, it serves stale reads, and if it removes %q too, the sites diverge and cannot be merged", site, survivingSite)
 		}
 	} else if len(leaderless) > 0 {
-		appendFormatted(&plan.Problems, "%d of %d Raft groups have no quorum; start the missing metadata nodes, or force the removal once site %q is certain to stay down", len(leaderless), len(v.ListGroups()), site)
+		AppendFormatted(&plan.Problems, "%d of %d Raft groups have no quorum; start the missing metadata nodes, or force the removal once site %q is certain to stay down", len(leaderless), len(v.ListGroups()), site)
 	}
 	if a.member.IsSiteReachable(site) {
-		appendFormatted(&plan.Warnings, "site %q is reachable", site)
+		AppendFormatted(&plan.Warnings, "site %q is reachable", site)
 	}
 	if count := len(listStorageTargets(a.member, v.Map, survivingSite)); count < loneSiteCopyCount {
-		appendFormatted(&plan.Warnings, "site %q has %d live and active storage nodes, and writes need %d", survivingSite, count, loneSiteCopyCount)
+		AppendFormatted(&plan.Warnings, "site %q has %d live and active storage nodes, and writes need %d", survivingSite, count, loneSiteCopyCount)
 	}
 	for _, finding := range a.describeIncompleteHolders(ctx, v, survivingSite, site) {
 		if v.isDataSite(site) {
@@ -162,10 +162,10 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	if v.isDataSite(site) {
 		a.describeKeptCopies(ctx, plan, request, v, site)
 	}
-	appendFormatted(&plan.Actions, "confirm writes in site %q alone, with two copies on separate nodes", survivingSite)
+	AppendFormatted(&plan.Actions, "confirm writes in site %q alone, with two copies on separate nodes", survivingSite)
 	plan.Actions = append(plan.Actions, v.describeChange(v.planSiteRemoval(survivingSite))...)
 	a.describeSecondCopies(plan, v, site, survivingSite, request.Temporary)
-	return finishPlan(plan, request, func() error {
+	return FinishPlan(plan, request, func() error {
 		if len(leaderless) > 0 {
 			if err := a.promoteSurvivors(ctx, request, v, leaderless, survivingSite); err != nil {
 				return err
@@ -175,7 +175,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 		if err != nil {
 			return err
 		}
-		current := view{clusterMap, v.reports}
+		current := View{clusterMap, v.Reports}
 		if !current.isDataSite(survivingSite) {
 			return rpc.Errorf(rpc.Conflict, "site %q is the only data site", site)
 		}
@@ -190,7 +190,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 			}
 		}
 		if !a.waitForVoterRemoval(ctx, site) {
-			appendFormatted(&plan.Warnings, "some Raft groups may still have voters in site %q; stop no metadata node while 'mobula admin status' shows replicas there", site)
+			AppendFormatted(&plan.Warnings, "some Raft groups may still have voters in site %q; stop no metadata node while 'mobula admin status' shows replicas there", site)
 		}
 		return nil
 	})
@@ -207,12 +207,12 @@ func (a *Administrator) waitForVoterRemoval(ctx context.Context, site string) bo
 				hosts = append(hosts, rpc.NodeID(node.Id))
 			}
 		}
-		v := view{clusterMap, a.member.InspectHosts(ctx, hosts, nil)}
-		hasVoterInSite := func(replica survivor) bool {
+		v := View{clusterMap, a.member.InspectHosts(ctx, hosts, nil)}
+		hasVoterInSite := func(replica Replica) bool {
 			return slices.ContainsFunc(replica.Voters, func(id uint32) bool { return v.GetNode(rpc.NodeID(id)).GetSite() == site })
 		}
 		if !slices.ContainsFunc(v.ListGroups(), func(group consensus.GroupID) bool {
-			return v.findLeader(group) == nil || slices.ContainsFunc(v.listReplicas(group), hasVoterInSite)
+			return v.FindLeader(group) == nil || slices.ContainsFunc(v.ListReplicas(group), hasVoterInSite)
 		}) {
 			return true
 		}
@@ -223,15 +223,15 @@ func (a *Administrator) waitForVoterRemoval(ctx context.Context, site string) bo
 }
 
 // promoteSurvivors suspends the groups, so that no write is confirmed after their logs are compared, and promotes a replica of each.
-func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.ChangeRequest, previewed view, groups []consensus.GroupID, survivingSite string) error {
-	v := readView(ctx, a.member, previewed.Map, groups)
-	for id := range previewed.reports {
-		if v.reports[id] == nil {
-			return rpc.Errorf(rpc.Unreachable, "node %s has stopped answering", v.getName(id))
+func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.ChangeRequest, previewed View, groups []consensus.GroupID, survivingSite string) error {
+	v := ReadView(ctx, a.member, previewed.Map, groups)
+	for id := range previewed.Reports {
+		if v.Reports[id] == nil {
+			return rpc.Errorf(rpc.Unreachable, "node %s has stopped answering", v.GetName(id))
 		}
 	}
 	// A replica may have restarted since the preview.
-	final := newPlan()
+	final := NewPlan()
 	v.describePromotions(final, request, groups, survivingSite)
 	if err := checkPlan(final); err != nil {
 		return err
@@ -251,12 +251,12 @@ func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.Chang
 		promotions.Go(func() error {
 			chosen, err := v.planPromotion(group, survivingSite)
 			if err != nil {
-				return rpc.Errorf(rpc.NotReady, "%s cannot be recovered: %w", formatGroup(group), err)
+				return rpc.Errorf(rpc.NotReady, "%s cannot be recovered: %w", FormatGroup(group), err)
 			}
 			if group == cluster.ControlGroup {
-				return a.member.PromoteReplica(ctx, chosen.node, group, chosen.highestTerm, suspension)
+				return a.member.PromoteReplica(ctx, chosen.Node, group, chosen.highestTerm, suspension)
 			}
-			return a.member.PromoteReplica(ctx, chosen.node, group, chosen.highestTerm)
+			return a.member.PromoteReplica(ctx, chosen.Node, group, chosen.highestTerm)
 		})
 	}
 	return promotions.Wait()
@@ -264,7 +264,7 @@ func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.Chang
 
 // AddSite starts the restoration of a removed site. The Controller completes it.
 func (a *Administrator) AddSite(ctx context.Context, site string, request *api.ChangeRequest) (*api.ChangePlan, error) {
-	v, refreshErr := a.refreshView(ctx)
+	v, refreshErr := a.RefreshView(ctx)
 	otherSite, err := v.findOtherSite(site)
 	if err != nil {
 		return nil, err
@@ -272,23 +272,36 @@ func (a *Administrator) AddSite(ctx context.Context, site string, request *api.C
 	if refreshErr != nil {
 		return nil, refreshErr
 	}
-	plan := newPlan()
+	plan := NewPlan()
 	if slices.Contains(v.GetDataSites(), site) {
-		appendFormatted(&plan.Warnings, "site %q is already a data site", site)
-		return finishPlan(plan, request, func() error { return nil })
+		AppendFormatted(&plan.Warnings, "site %q is already a data site", site)
+		return FinishPlan(plan, request, func() error { return nil })
 	}
 	l := v.buildLayout(func(rpc.NodeID) bool { return false })
 	l.replicaSites = v.GetConfiguredDataSites()
 	if count := len(slices.DeleteFunc(slices.Clone(l.nodes), func(node metadataNode) bool { return node.site != site || !node.acceptsReplicas() })); count < cluster.VotersPerDataSite {
-		appendFormatted(&plan.Problems, "site %q has %d healthy and active metadata nodes, and needs %d", site, count, cluster.VotersPerDataSite)
+		AppendFormatted(&plan.Problems, "site %q has %d healthy and active metadata nodes, and needs %d", site, count, cluster.VotersPerDataSite)
 	}
 	if count, requiredCount := countWritableTargets(a.member, v.Map, site), v.countMaxBucketCopies(); count < requiredCount {
-		appendFormatted(&plan.Problems, "site %q has %d live and active storage nodes with free space, and writes need %d", site, count, requiredCount)
+		AppendFormatted(&plan.Problems, "site %q has %d live and active storage nodes with free space, and writes need %d", site, count, requiredCount)
 	}
 	change := v.buildChange(planReplicas(l))
 	change.JoiningSite = site
 	plan.Actions = append(plan.Actions, v.describeChange(change)...)
-	appendFormatted(&plan.Actions, "confirm writes in both sites once those replicas vote")
+	AppendFormatted(&plan.Actions, "confirm writes in both sites once those replicas vote")
 	a.describeSiteReturn(plan, v, site, otherSite)
-	return finishPlan(plan, request, func() error { return applyChange(ctx, a.member, change) })
+	return FinishPlan(plan, request, func() error { return applyChange(ctx, a.member, change) })
+}
+
+// RestartSiteJoin makes the site that was added last join again, because the restored records may precede its copies. It returns the latest map, also with an error.
+func (a *Administrator) RestartSiteJoin(ctx context.Context, clusterMap *cluster.Map) (*cluster.Map, error) {
+	for ; len(clusterMap.GetDataSites()) > 1 && clusterMap.GetLastJoiningSite() != ""; clusterMap = a.member.GetMap() {
+		change := View{Map: clusterMap}.buildChange(nil)
+		// A forced change starts a placement epoch, which restarts a scan that is in progress.
+		change.JoiningSite, change.Forced = clusterMap.GetLastJoiningSite(), true
+		if err := applyChange(ctx, a.member, change); rpc.GetCode(err) != rpc.Stale {
+			return a.member.GetMap(), err
+		}
+	}
+	return clusterMap, nil
 }

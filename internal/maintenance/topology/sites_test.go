@@ -26,10 +26,10 @@ func TestForcedRemovalWarnsOfEachReplicaThatMayLackConfirmedWrites(t *testing.T)
 	}{
 		"running and behind": {secondReplica: &clusterpb.ReplicaReport{LastTerm: 2, LastIndex: 50}},
 		"silent":             {expectedWarning: "do not answer or are empty"},
-		"empty":              {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: emptyLogIndex, Recovering: true}, expectedWarning: "do not answer or are empty"},
-		"being added":        {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: emptyLogIndex, Recovering: true}, isVoterUnknown: true, wasUnassigned: true},
-		"assigned again, after it was emptied as a voter":    {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: emptyLogIndex}, wasUnassigned: true, expectedWarning: "do not answer or are empty"},
-		"emptied, and added after the end of the chosen log": {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: emptyLogIndex}, isVoterUnknown: true, expectedWarning: "do not answer or are empty"},
+		"empty":              {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: EmptyLogIndex, Recovering: true}, expectedWarning: "do not answer or are empty"},
+		"being added":        {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: EmptyLogIndex, Recovering: true}, isVoterUnknown: true, wasUnassigned: true},
+		"assigned again, after it was emptied as a voter":    {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: EmptyLogIndex}, wasUnassigned: true, expectedWarning: "do not answer or are empty"},
+		"emptied, and added after the end of the chosen log": {secondReplica: &clusterpb.ReplicaReport{LastTerm: 1, LastIndex: EmptyLogIndex}, isVoterUnknown: true, expectedWarning: "do not answer or are empty"},
 		"rolled back": {secondReplica: &clusterpb.ReplicaReport{LastTerm: 2, LastIndex: 50, Recovering: true}, expectedWarning: "have restarted"},
 		"silent, and added after the end of the chosen log": {isVoterUnknown: true, expectedWarning: "do not answer or are empty"},
 	} {
@@ -51,9 +51,9 @@ func TestForcedRemovalWarnsOfEachReplicaThatMayLackConfirmedWrites(t *testing.T)
 					reports[secondID].OnceUnassignedGroups = append(reports[secondID].OnceUnassignedGroups, uint32(group))
 				}
 			}
-			plan, refused := newPlan(), newPlan()
-			view{clusterMap, reports}.describePromotions(plan, &api.ChangeRequest{AcceptDataLoss: true}, clusterMap.ListGroups(), clustertest.East)
-			view{clusterMap, reports}.describePromotions(refused, &api.ChangeRequest{Force: true}, clusterMap.ListGroups(), clustertest.East)
+			plan, refused := NewPlan(), NewPlan()
+			View{clusterMap, reports}.describePromotions(plan, &api.ChangeRequest{AcceptDataLoss: true}, clusterMap.ListGroups(), clustertest.East)
+			View{clusterMap, reports}.describePromotions(refused, &api.ChangeRequest{Force: true}, clusterMap.ListGroups(), clustertest.East)
 			require.Len(t, refused.Problems, len(plan.Warnings))
 			require.Empty(t, plan.Problems)
 			if test.expectedWarning == "" {

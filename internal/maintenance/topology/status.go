@@ -16,7 +16,7 @@ import (
 
 // GetStatus also answers without a majority, which is when an operator needs it most.
 func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
-	v, refreshErr := a.refreshView(ctx)
+	v, refreshErr := a.RefreshView(ctx)
 	status := &api.ClusterStatus{MapVersion: v.GetVersion(), ShardCount: v.GetShardCount(), TwoSiteDurability: len(v.GetDataSites()) == 2 && v.GetJoiningSite() == ""}
 	var backlog map[rpc.NodeID]maintenance.Backlog
 	var holders unconfirmedHolders
@@ -30,7 +30,7 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 			count, isExact := a.countBlobsWithoutLiveCopy(ctx, v)
 			status.UnreadableCount, status.MoreMayBeUnreadable = count, !isExact
 		})
-		backlogCtx, cancel := context.WithTimeout(ctx, quorumTimeout)
+		backlogCtx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 		defer cancel()
 		var err error
 		if backlog, err = maintenance.GetBacklog(backlogCtx, a.objects); err != nil {
@@ -45,8 +45,8 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 			if id := rpc.NodeID(node.Id); node.Site == site {
 				described := a.describeNode(node)
 				described.ReplicaCount, described.GarbageCount = replicaCounts[id], backlog[id].GarbageCount
-				described.Problem = cmp.Or(v.reports[id].GetDiskProblem(), described.Problem)
-				if described.Live && node.HasRole(clusterpb.Role_ROLE_METADATA) && v.reports[id] == nil {
+				described.Problem = cmp.Or(v.Reports[id].GetDiskProblem(), described.Problem)
+				if described.Live && node.HasRole(clusterpb.Role_ROLE_METADATA) && v.Reports[id] == nil {
 					described.Problem = "the metadata role does not answer"
 				}
 				if node.HasRole(clusterpb.Role_ROLE_METADATA) && a.member.GetTransport().IsDiverged(id) {
@@ -69,7 +69,7 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 		status.ToolWarnings = append(status.ToolWarnings, "jobs cannot run: no storage node has joined without --no-tasks")
 	}
 	for _, group := range v.ListGroups() {
-		status.Groups = append(status.Groups, v.describeGroup(group))
+		status.Groups = append(status.Groups, v.DescribeGroup(group))
 	}
 	evaluateHealth(status, a.listStorageShortages(v)...)
 	if holdersErr != nil && status.Health == api.HealthHealthy {
@@ -84,19 +84,19 @@ func mayLackCopies(node api.NodeStatus) bool {
 }
 
 // listStorageShortages names the data sites in which some bucket's writes do not find enough nodes.
-func (a *Administrator) listStorageShortages(v view) (shortages []string) {
+func (a *Administrator) listStorageShortages(v View) (shortages []string) {
 	requiredCount := v.countMaxCopiesPerSite()
 	for _, site := range v.GetDataSites() {
 		count := countWritableTargets(a.member, v.Map, site)
 		// evaluateHealth reports an active site that has no such node.
 		if count < requiredCount && (count > 0 || site == v.GetJoiningSite()) {
-			appendFormatted(&shortages, "%s has %d of %d", site, count, requiredCount)
+			AppendFormatted(&shortages, "%s has %d of %d", site, count, requiredCount)
 		}
 	}
 	return shortages
 }
 
-func (v view) getSiteState(site string) string {
+func (v View) getSiteState(site string) string {
 	switch {
 	case site == v.GetJoiningSite():
 		return api.SiteJoining
@@ -155,38 +155,39 @@ func addNodeToSite(site *api.SiteStatus, node api.NodeStatus) {
 }
 
 // findFollower returns a replica that follows a leader which did not answer. A gateway reads through it, as in a cut between the data sites.
-func (v view) findFollower(group consensus.GroupID) (follower *clusterpb.ReplicaReport) {
-	for _, replica := range v.listReplicas(group) {
-		if replica.Leader != 0 && v.reports[rpc.NodeID(replica.Leader)] == nil && !replica.Recovering && replica.Term >= follower.GetTerm() {
+func (v View) findFollower(group consensus.GroupID) (follower *clusterpb.ReplicaReport) {
+	for _, replica := range v.ListReplicas(group) {
+		if replica.Leader != 0 && v.Reports[rpc.NodeID(replica.Leader)] == nil && !replica.Recovering && replica.Term >= follower.GetTerm() {
 			follower = replica.ReplicaReport
 		}
 	}
 	return follower
 }
 
-func (v view) describeGroup(group consensus.GroupID) api.GroupStatus {
-	leader := cmp.Or(v.findLeader(group), v.findFollower(group))
-	status := api.GroupStatus{Name: formatGroup(group), SilentSite: leader.GetSilentSite()}
+// DescribeGroup returns the status of group and its replicas.
+func (v View) DescribeGroup(group consensus.GroupID) api.GroupStatus {
+	leader := cmp.Or(v.FindLeader(group), v.findFollower(group))
+	status := api.GroupStatus{Name: FormatGroup(group), SilentSite: leader.GetSilentSite()}
 	if leader != nil {
-		status.Leader = v.getName(rpc.NodeID(leader.Leader))
+		status.Leader = v.GetName(rpc.NodeID(leader.Leader))
 	}
-	status.StopReason, status.MetadataLost = v.describeStop(group)
+	status.StopReason, status.MetadataLost = v.DescribeStop(group)
 	assigned, voters := v.GetReplicas(group), rpc.ConvertIDs[rpc.NodeID](leader.GetVoters())
 	members := slices.Compact(slices.Sorted(slices.Values(slices.Concat(assigned, voters))))
 	var highestTerm uint64
 	for _, id := range members {
-		replica := v.reports[id].FindReplica(uint32(group))
+		replica := v.Reports[id].FindReplica(uint32(group))
 		highestTerm, status.AppliedIndex = max(highestTerm, replica.GetTerm()), max(status.AppliedIndex, replica.GetAppliedIndex())
 	}
 	status.ForcedRecoveryCount, status.Term = consensus.SplitTerm(highestTerm)
 	for _, id := range members {
-		replica := v.reports[id].FindReplica(uint32(group))
-		described := api.ReplicaStatus{Node: v.getName(id), State: api.ReplicaVoter, RebuildCount: replica.GetDiscardCount(), Detail: replica.GetDiscardReason()}
+		replica := v.Reports[id].FindReplica(uint32(group))
+		described := api.ReplicaStatus{Node: v.GetName(id), State: api.ReplicaVoter, RebuildCount: replica.GetDiscardCount(), Detail: replica.GetDiscardReason()}
 		switch {
-		case v.reports[id] == nil:
+		case v.Reports[id] == nil:
 			described.State = api.ReplicaUnreachable
 		case !v.isHealthy(id):
-			described.State, described.Detail = api.ReplicaFailed, v.reports[id].DiskProblem
+			described.State, described.Detail = api.ReplicaFailed, v.Reports[id].DiskProblem
 		case !slices.Contains(assigned, id):
 			described.State = api.ReplicaLeaving
 		case replica == nil || leader != nil && !slices.Contains(voters, id):

@@ -23,7 +23,7 @@ const holderCheckTimeout = 15 * time.Second
 var errNoCopyInSite = errors.New("a blob has no confirmed copy in the site")
 
 // describeIncompleteHolders returns a line for each storage node of survivingSite that does not confirm the site's only copy of some blob.
-func (a *Administrator) describeIncompleteHolders(ctx context.Context, v view, survivingSite, removedSite string) []string {
+func (a *Administrator) describeIncompleteHolders(ctx context.Context, v View, survivingSite, removedSite string) []string {
 	ctx, cancel := context.WithTimeout(ctx, holderCheckTimeout)
 	defer cancel()
 	generationSum := v.sumShardGenerations()
@@ -43,9 +43,9 @@ func (a *Administrator) describeIncompleteHolders(ctx context.Context, v view, s
 			}
 			const consequence = "in site %q only, and are lost unless its storage nodes return with their disks"
 			if err := scans.Wait(); errors.Is(err, errNoCopyInSite) {
-				lines[index] = fmt.Sprintf("node %q is down or lacks copies, so some objects exist "+consequence, v.getName(node), removedSite)
+				lines[index] = fmt.Sprintf("node %q is down or lacks copies, so some objects exist "+consequence, v.GetName(node), removedSite)
 			} else if err != nil {
-				lines[index] = fmt.Sprintf("the copies of node %q could not be checked (%v), so some objects may exist "+consequence, v.getName(node), err, removedSite)
+				lines[index] = fmt.Sprintf("the copies of node %q could not be checked (%v), so some objects may exist "+consequence, v.GetName(node), err, removedSite)
 			}
 		})
 	}
@@ -54,7 +54,7 @@ func (a *Administrator) describeIncompleteHolders(ctx context.Context, v view, s
 }
 
 // checkHolder returns errNoCopyInSite if node does not confirm its copy of a blob whose holders in its site are all among suspects.
-func (a *Administrator) checkHolder(ctx context.Context, v view, shardID uint32, node rpc.NodeID, suspects []rpc.NodeID) error {
+func (a *Administrator) checkHolder(ctx context.Context, v View, shardID uint32, node rpc.NodeID, suspects []rpc.NodeID) error {
 	isOnCompleteNode := func(stored *blobpb.Copy) bool {
 		return v.GetNode(rpc.NodeID(stored.Node)).GetSite() == v.GetNode(node).Site && !slices.Contains(suspects, rpc.NodeID(stored.Node))
 	}
@@ -86,19 +86,19 @@ func (a *Administrator) checkHolder(ctx context.Context, v view, shardID uint32,
 }
 
 // listSurvivingCopies returns a page of the copies on node. In a shard without a quorum, it reads the replica that has applied the most.
-func (a *Administrator) listSurvivingCopies(ctx context.Context, v view, shardID uint32, node rpc.NodeID, after *blobpb.WriteID) ([]*metadatapb.BlobRecord, error) {
+func (a *Administrator) listSurvivingCopies(ctx context.Context, v View, shardID uint32, node rpc.NodeID, after *blobpb.WriteID) ([]*metadatapb.BlobRecord, error) {
 	group := cluster.GetShardGroup(shardID)
-	if v.findLeader(group) != nil || v.findFollower(group) != nil {
+	if v.FindLeader(group) != nil || v.findFollower(group) != nil {
 		return a.objects.Metadata.ListCopies(ctx, shardID, node, after, sampledCopyCount)
 	}
-	var source survivor
-	for _, replica := range v.listReplicas(group) {
+	var source Replica
+	for _, replica := range v.ListReplicas(group) {
 		if !replica.Recovering && replica.Failure == "" && replica.AppliedIndex > source.GetAppliedIndex() {
 			source = replica
 		}
 	}
 	if source.ReplicaReport == nil {
-		return nil, fmt.Errorf("%s has no readable replica", formatGroup(group))
+		return nil, fmt.Errorf("%s has no readable replica", FormatGroup(group))
 	}
-	return a.objects.Metadata.ListCopiesOnReplica(ctx, source.node, source.AppliedIndex, shardID, node, after, sampledCopyCount)
+	return a.objects.Metadata.ListCopiesOnReplica(ctx, source.Node, source.AppliedIndex, shardID, node, after, sampledCopyCount)
 }

@@ -38,7 +38,7 @@ type scanCursor struct {
 
 // listLostHolders returns each data site's dead or removed storage nodes, the shortest list first.
 // A blob that has no copy on a live node has one in every list. It need not have one in a joining site, which is left out.
-func (a *Administrator) listLostHolders(v view) (lists [][]rpc.NodeID) {
+func (a *Administrator) listLostHolders(v View) (lists [][]rpc.NodeID) {
 	for _, site := range v.GetDataSites() {
 		lost := listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
 			return node.Site == site && !a.member.IsStoreLive(rpc.NodeID(node.Id))
@@ -52,7 +52,7 @@ func (a *Administrator) listLostHolders(v view) (lists [][]rpc.NodeID) {
 }
 
 // resumeScan starts again after a recovery of a shard, or unless each of lost has been lost since before the writes that the scan has missed.
-func (a *Administrator) resumeScan(v view, lost []rpc.NodeID) *copyScan {
+func (a *Administrator) resumeScan(v View, lost []rpc.NodeID) *copyScan {
 	scan := a.copyScan.Load()
 	if scan == nil || scan.generationSum != v.sumShardGenerations() || slices.ContainsFunc(lost, func(id rpc.NodeID) bool {
 		return !slices.Contains(scan.lost, id) || !isRemoved(v.GetNode(id)) && a.member.GetStoreDownDuration(id) < time.Since(scan.startTime)+object.RequestTimeout
@@ -64,12 +64,12 @@ func (a *Administrator) resumeScan(v view, lost []rpc.NodeID) *copyScan {
 }
 
 // countBlobsWithoutLiveCopy returns a lower bound, which isExact if the scan has ended. It costs nothing while a data site has all its nodes.
-func (a *Administrator) countBlobsWithoutLiveCopy(ctx context.Context, v view) (count int64, isExact bool) {
+func (a *Administrator) countBlobsWithoutLiveCopy(ctx context.Context, v View) (count int64, isExact bool) {
 	lists := a.listLostHolders(v)
 	if len(lists) == 0 {
 		return 0, false
 	}
-	ctx, cancel := context.WithTimeout(ctx, quorumTimeout)
+	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
 	defer cancel()
 	scan, suspects := a.resumeScan(v, slices.Concat(lists...)), lists[0]
 	var found atomic.Int64

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -11,35 +12,36 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// view is a map together with the reports of the metadata nodes that answered.
-type view struct {
+// View is a map together with the reports of the metadata nodes that answered.
+type View struct {
 	*cluster.Map
-	reports map[rpc.NodeID]*clusterpb.HostReport
+	Reports map[rpc.NodeID]*clusterpb.HostReport
 }
 
-// readView needs no quorum. It suspends the replicas of the listed groups.
-func readView(ctx context.Context, member *cluster.Member, clusterMap *cluster.Map, suspended []consensus.GroupID) view {
+// ReadView needs no quorum. It suspends the replicas of the listed groups.
+func ReadView(ctx context.Context, member *cluster.Member, clusterMap *cluster.Map, suspended []consensus.GroupID) View {
 	var nodes []rpc.NodeID
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_METADATA) {
 		nodes = append(nodes, rpc.NodeID(node.Id))
 	}
-	return view{clusterMap, member.InspectHosts(ctx, nodes, suspended)}
+	return View{clusterMap, member.InspectHosts(ctx, nodes, suspended)}
 }
 
-func (v view) isHealthy(id rpc.NodeID) bool {
-	return v.reports[id] != nil && v.reports[id].DiskProblem == ""
+func (v View) isHealthy(id rpc.NodeID) bool {
+	return v.Reports[id] != nil && v.Reports[id].DiskProblem == ""
 }
 
-func (v view) getName(id rpc.NodeID) string {
+// GetName also names a node that the map lacks.
+func (v View) GetName(id rpc.NodeID) string {
 	if node := v.GetNode(id); node != nil {
 		return node.Name
 	}
 	return fmt.Sprintf("node %d", id)
 }
 
-// findLeader returns the report of the replica that leads in the highest term, or nil.
-func (v view) findLeader(group consensus.GroupID) (leader *clusterpb.ReplicaReport) {
-	for id, report := range v.reports {
+// FindLeader returns the report of the replica that leads in the highest term, or nil.
+func (v View) FindLeader(group consensus.GroupID) (leader *clusterpb.ReplicaReport) {
+	for id, report := range v.Reports {
 		if replica := report.FindReplica(uint32(group)); rpc.NodeID(replica.GetLeader()) == id && replica.Term >= leader.GetTerm() {
 			leader = replica
 		}
@@ -47,15 +49,16 @@ func (v view) findLeader(group consensus.GroupID) (leader *clusterpb.ReplicaRepo
 	return leader
 }
 
-func (v view) listLeaderlessGroups() []consensus.GroupID {
-	return slices.DeleteFunc(v.ListGroups(), func(group consensus.GroupID) bool { return v.findLeader(group) != nil })
+// ListLeaderlessGroups returns the groups whose leader did not answer.
+func (v View) ListLeaderlessGroups() []consensus.GroupID {
+	return slices.DeleteFunc(v.ListGroups(), func(group consensus.GroupID) bool { return v.FindLeader(group) != nil })
 }
 
 // hasConverged reports whether the voters of every group are its assigned replicas, and all of those are healthy.
-func (v view) hasConverged() bool {
+func (v View) hasConverged() bool {
 	for _, group := range v.ListGroups() {
 		replicas := v.GetReplicas(group)
-		if !isSameSet(rpc.ConvertIDs[rpc.NodeID](v.findLeader(group).GetVoters()), replicas) ||
+		if !isSameSet(rpc.ConvertIDs[rpc.NodeID](v.FindLeader(group).GetVoters()), replicas) ||
 			slices.ContainsFunc(replicas, func(id rpc.NodeID) bool { return !v.isHealthy(id) }) {
 			return false
 		}
@@ -64,12 +67,12 @@ func (v view) hasConverged() bool {
 }
 
 // countMaxCopiesPerSite returns the storage nodes that each data site needs for the writes of every bucket.
-func (v view) countMaxCopiesPerSite() int {
+func (v View) countMaxCopiesPerSite() int {
 	return max(v.CountCopiesPerSite(0), v.countMaxBucketCopies())
 }
 
 // countMaxBucketCopies is countMaxCopiesPerSite once the cluster has two data sites.
-func (v view) countMaxBucketCopies() int {
+func (v View) countMaxBucketCopies() int {
 	count := 1
 	for _, bucket := range v.ListBuckets() {
 		count = max(count, int(bucket.CopiesPerSite))
@@ -78,14 +81,14 @@ func (v view) countMaxBucketCopies() int {
 }
 
 // hasReplicasInSite reports whether every group is assigned a replica in site.
-func (v view) hasReplicasInSite(site string) bool {
+func (v View) hasReplicasInSite(site string) bool {
 	return !slices.ContainsFunc(v.ListGroups(), func(group consensus.GroupID) bool {
 		return !slices.ContainsFunc(v.GetReplicas(group), func(id rpc.NodeID) bool { return v.GetNode(id).GetSite() == site })
 	})
 }
 
 // buildLayout marks the draining nodes, and those for which isLost holds, as leaving.
-func (v view) buildLayout(isLost func(rpc.NodeID) bool) *layout {
+func (v View) buildLayout(isLost func(rpc.NodeID) bool) *layout {
 	l := &layout{replicaSites: addSite(v.GetDataSites(), v.GetJoiningSite()), witnessSite: v.GetWitnessSite()}
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
 		id := rpc.NodeID(node.Id)
@@ -98,7 +101,7 @@ func (v view) buildLayout(isLost func(rpc.NodeID) bool) *layout {
 }
 
 // buildChange returns the change that assigns planned, and keeps the sites.
-func (v view) buildChange(planned [][]rpc.NodeID) *clusterpb.TopologyChange {
+func (v View) buildChange(planned [][]rpc.NodeID) *clusterpb.TopologyChange {
 	change := &clusterpb.TopologyChange{
 		BaseTopologyVersion: v.GetTopologyVersion(), DataSites: v.GetDataSites(), JoiningSite: v.GetJoiningSite(),
 		IsRemovalTemporary: v.IsRemovalTemporary(),
@@ -140,9 +143,54 @@ func addSite(sites []string, site string) []string {
 	return append(slices.Clone(sites), site)
 }
 
-func formatGroup(group consensus.GroupID) string {
+// FormatGroup returns the name of group in plans and in the status.
+func FormatGroup(group consensus.GroupID) string {
 	if group == cluster.ControlGroup {
 		return "control"
 	}
 	return fmt.Sprintf("shard-%d", group-cluster.GetShardGroup(0))
+}
+
+// ListReplicas returns the replicas of group that answered.
+func (v View) ListReplicas(group consensus.GroupID) (replicas []Replica) {
+	for id, report := range v.Reports {
+		if replica := report.FindReplica(uint32(group)); replica != nil {
+			replicas = append(replicas, Replica{Node: id, ReplicaReport: replica})
+		}
+	}
+	slices.SortFunc(replicas, func(a, b Replica) int { return cmp.Compare(a.Node, b.Node) })
+	return replicas
+}
+
+// DescribeStop says why a group does not serve, unless it only lacks a majority. isLost is set if it has lost committed entries.
+func (v View) DescribeStop(group consensus.GroupID) (description string, isLost bool) {
+	replicas, leader := v.ListReplicas(group), v.FindLeader(group)
+	if leader != nil {
+		replicas = []Replica{{ReplicaReport: leader}}
+	}
+	for _, replica := range replicas {
+		if replica.HaltReason != "" {
+			return fmt.Sprintf("metadata was lost or rolled back: %s, which the history lacks; run 'mobula admin restore'", replica.HaltReason), true
+		}
+		if !isLost && replica.Blocker != "" {
+			description, isLost = replica.Blocker, replica.IsBehindMark
+		}
+	}
+	// An empty replica of a shard probes only the initial voters. If those have been replaced, it never hears a majority.
+	if !isLost && len(v.ListSilentHosts(group)) == 0 && len(replicas) >= len(v.GetReplicas(group)) &&
+		slices.ContainsFunc(replicas, func(s Replica) bool { return s.MarkTerm > 0 }) &&
+		!slices.ContainsFunc(replicas, func(s Replica) bool { return s.LastIndex > EmptyLogIndex || s.Failure != "" }) {
+		return "metadata was lost or rolled back: every replica is empty, and a node has a mark; run 'mobula admin restore'", true
+	}
+	return description, isLost
+}
+
+// ListSilentHosts names the metadata nodes that did not answer, and that may have a replica of group.
+func (v View) ListSilentHosts(group consensus.GroupID) (names []string) {
+	for _, id := range v.GetReplicas(group) {
+		if v.Reports[id] == nil {
+			names = append(names, v.GetName(id))
+		}
+	}
+	return names
 }

@@ -1,4 +1,4 @@
-package topology
+package recovery
 
 import (
 	"cmp"
@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -25,31 +26,31 @@ const (
 	backupAttemptCount = 5
 )
 
-// TakeSnapshots takes a snapshot of every group, all as of one instant; see consensus/backup.go.
-func (a *Administrator) TakeSnapshots(ctx context.Context, id uint64) (*api.Backup, error) {
+// takeSnapshots takes a snapshot of every group, all as of one instant; see consensus/backup.go.
+func (s *Service) takeSnapshots(ctx context.Context, id uint64) (*api.Backup, error) {
 	for attempt := 0; ; attempt++ {
-		backup, err := a.takeSnapshots(ctx, id, min(minBackupPause<<attempt, consensus.MaxBackupPause))
+		backup, err := s.tryTakeSnapshots(ctx, id, min(minBackupPause<<attempt, consensus.MaxBackupPause))
 		if err == nil || attempt+1 == backupAttemptCount || wait.Sleep(ctx, backupRetryDelay) != nil {
 			return backup, err
 		}
 	}
 }
 
-func (a *Administrator) takeSnapshots(ctx context.Context, id uint64, pause time.Duration) (*api.Backup, error) {
-	v, err := a.refreshView(ctx)
+func (s *Service) tryTakeSnapshots(ctx context.Context, id uint64, pause time.Duration) (*api.Backup, error) {
+	v, err := s.administrator.RefreshView(ctx)
 	if err != nil {
 		return nil, err
 	}
-	backup := &api.Backup{ID: FormatBackupID(id), ClusterID: v.GetClusterID()}
+	backup := &api.Backup{ID: formatBackupID(id), ClusterID: v.GetClusterID()}
 	for _, group := range v.ListGroups() {
-		leader := v.findLeader(group)
+		leader := v.FindLeader(group)
 		if leader == nil {
-			return nil, rpc.Errorf(rpc.NoMajority, "this gateway reaches no leader of %s", formatGroup(group))
+			return nil, rpc.Errorf(rpc.NoMajority, "this gateway reaches no leader of %s", topology.FormatGroup(group))
 		}
-		backup.Groups = append(backup.Groups, api.BackupGroup{Group: uint32(group), Node: v.getName(rpc.NodeID(leader.Leader))})
+		backup.Groups = append(backup.Groups, api.BackupGroup{Group: uint32(group), Node: v.GetName(rpc.NodeID(leader.Leader))})
 	}
 	runRound := func(step func(context.Context, *api.BackupGroup, *consensuspb.BackupRequest) error) error {
-		ctx, cancel := context.WithTimeout(ctx, pause+quorumTimeout)
+		ctx, cancel := context.WithTimeout(ctx, pause+topology.QuorumTimeout)
 		defer cancel()
 		var calls errgroup.Group
 		for index := range backup.Groups {
@@ -60,7 +61,7 @@ func (a *Administrator) takeSnapshots(ctx context.Context, id uint64, pause time
 		}
 		return calls.Wait()
 	}
-	transport := a.member.GetTransport()
+	transport := s.member.GetTransport()
 	beginErr := runRound(func(ctx context.Context, group *api.BackupGroup, request *consensuspb.BackupRequest) error {
 		state, err := consensus.BeginBackupMethod.Call(ctx, transport, rpc.ComputeNodeID(group.Node), request)
 		group.Term, group.Index = state.GetTerm(), state.GetIndex()
@@ -77,11 +78,11 @@ func (a *Administrator) takeSnapshots(ctx context.Context, id uint64, pause time
 	return backup, nil
 }
 
-// FormatBackupID returns api.Backup.ID.
-func FormatBackupID(id uint64) string { return fmt.Sprintf("%016x", id) }
+// formatBackupID returns api.Backup.ID.
+func formatBackupID(id uint64) string { return fmt.Sprintf("%016x", id) }
 
-// ParseBackupID is the inverse of FormatBackupID.
-func ParseBackupID(text string) (uint64, error) {
+// parseBackupID is the inverse of formatBackupID.
+func parseBackupID(text string) (uint64, error) {
 	id, err := strconv.ParseUint(text, 16, 64)
 	if err != nil {
 		return 0, rpc.Errorf(rpc.Invalid, "the backup's ID is %q, expected 16 hexadecimal digits", text)
@@ -90,8 +91,8 @@ func ParseBackupID(text string) (uint64, error) {
 }
 
 // ReadBackupChunk returns the chunk of a group's snapshot that begins at start.
-func (a *Administrator) ReadBackupChunk(ctx context.Context, backupID string, group uint32, node, start string) (*api.BackupChunk, error) {
-	id, err := ParseBackupID(backupID)
+func (s *Service) ReadBackupChunk(ctx context.Context, backupID string, group uint32, node, start string) (*api.BackupChunk, error) {
+	id, err := parseBackupID(backupID)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +100,7 @@ func (a *Administrator) ReadBackupChunk(ctx context.Context, backupID string, gr
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "parameter start is %q, expected the field next of a chunk", start)
 	}
-	chunk, err := consensus.ReadBackupMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(node), &consensuspb.BackupRequest{Group: group, BackupId: id, StartKey: startKey})
+	chunk, err := consensus.ReadBackupMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(node), &consensuspb.BackupRequest{Group: group, BackupId: id, StartKey: startKey})
 	if err != nil {
 		return nil, err
 	}
@@ -107,12 +108,12 @@ func (a *Administrator) ReadBackupChunk(ctx context.Context, backupID string, gr
 }
 
 // WriteRestoreChunk passes a chunk to the node that a RestorePlan names. It changes no replica.
-func (a *Administrator) WriteRestoreChunk(ctx context.Context, backupID string, group uint32, chunk *api.RestoreChunk) error {
-	id, err := ParseBackupID(backupID)
+func (s *Service) WriteRestoreChunk(ctx context.Context, backupID string, group uint32, chunk *api.RestoreChunk) error {
+	id, err := parseBackupID(backupID)
 	if err != nil {
 		return err
 	}
 	request := &consensuspb.RestoreChunk{Group: group, BackupId: id, Number: chunk.Number, Data: chunk.Data, Last: chunk.Last}
-	_, err = consensus.RestoreChunkMethod.Call(ctx, a.member.GetTransport(), rpc.ComputeNodeID(chunk.Node), request)
+	_, err = consensus.RestoreChunkMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(chunk.Node), request)
 	return err
 }

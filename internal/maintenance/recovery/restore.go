@@ -1,0 +1,344 @@
+package recovery
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+)
+
+const (
+	settlingTimeout  = 10 * time.Second
+	settlingInterval = 200 * time.Millisecond
+)
+
+// chooseRestoreSource returns the most current replica that has a database, which may be empty.
+func chooseRestoreSource(v topology.View, group consensus.GroupID) (source topology.Replica, highestTerm uint64, err error) {
+	replicas := v.ListReplicas(group)
+	for _, replica := range replicas {
+		highestTerm = max(highestTerm, replica.Term, replica.MarkTerm)
+	}
+	if replicas = slices.DeleteFunc(replicas, func(replica topology.Replica) bool { return replica.Failure != "" || replica.NeedsSnapshot }); len(replicas) == 0 {
+		return source, 0, rpc.Errorf(rpc.NotReady, "no replica of %s with a database answers", topology.FormatGroup(group))
+	}
+	return slices.MaxFunc(replicas, func(a, b topology.Replica) int {
+		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	}), highestTerm, nil
+}
+
+// IsControlGroupLost reports whether the current cluster map has been lost from every replica, and with it the current keys.
+func (s *Service) IsControlGroupLost(ctx context.Context) bool {
+	v := topology.ReadView(ctx, s.member, s.member.GetTopology(), nil)
+	_, isLost := v.DescribeStop(cluster.ControlGroup)
+	return isLost && len(v.ListSilentHosts(cluster.ControlGroup)) == 0
+}
+
+// RestoreMetadata continues each group that has lost entries from the state that it has, in a new epoch. It deletes no copy.
+func (s *Service) RestoreMetadata(ctx context.Context, request *api.ChangeRequest) (*api.ChangePlan, error) {
+	r := s.planRestore(ctx, request, nil)
+	return topology.FinishPlan(r.plan, request, func() error { return s.restoreGroups(ctx, r, nil) })
+}
+
+// RestoreBackup is RestoreMetadata, except that a group continues from the backup unless it has a newer replica.
+func (s *Service) RestoreBackup(ctx context.Context, request *api.RestoreRequest) (*api.RestorePlan, error) {
+	backup, clusterMap := &request.Backup, s.member.GetMap()
+	_, err := parseBackupID(backup.ID)
+	if err != nil {
+		return nil, err
+	}
+	if backup.ClusterID != clusterMap.GetClusterID() {
+		return nil, rpc.Errorf(rpc.Invalid, "the backup is of cluster %q, and this is cluster %q", backup.ClusterID, clusterMap.GetClusterID())
+	}
+	if !slices.EqualFunc(backup.Groups, clusterMap.ListGroups(), func(saved api.BackupGroup, group consensus.GroupID) bool { return saved.Group == uint32(group) }) {
+		return nil, rpc.Errorf(rpc.Invalid, "the backup has %d groups, expected groups 0 to %d in order", len(backup.Groups), clusterMap.GetShardCount())
+	}
+	r := s.planRestore(ctx, &request.Change, backup)
+	_, err = topology.FinishPlan(r.plan, &request.Change, func() error {
+		if !slices.EqualFunc(r.uploads, request.Uploads, func(planned, sent api.BackupGroup) bool { return planned.Group == sent.Group }) {
+			return rpc.Errorf(rpc.Conflict, "the groups that need the backup have changed since the plan was made; repeat the restore")
+		}
+		// A failed installation would leave the other groups restored.
+		for _, upload := range request.Uploads {
+			if replica := r.Reports[rpc.ComputeNodeID(upload.Node)].FindReplica(upload.Group); replica == nil || replica.Failure != "" {
+				return rpc.Errorf(rpc.Conflict, "node %s has received the backup of %s, and no longer runs that replica; repeat the restore", upload.Node, topology.FormatGroup(consensus.GroupID(upload.Group)))
+			}
+		}
+		r.uploads = request.Uploads
+		return s.restoreGroups(ctx, r, backup)
+	})
+	return &api.RestorePlan{Plan: *r.plan, Uploads: r.uploads}, err
+}
+
+// restoration is the plan of a restore. Those of groups that are not in uploads continue from a replica.
+type restoration struct {
+	topology.View
+	plan    *api.ChangePlan
+	groups  []consensus.GroupID
+	uploads []api.BackupGroup
+}
+
+// readSettledView gives replicas that have just started the time to elect a leader, or to learn that they have lost metadata.
+func (s *Service) readSettledView(ctx context.Context) (v topology.View, undecided []string) {
+	for deadline := time.Now().Add(settlingTimeout); ; wait.Pause(ctx, settlingInterval) {
+		v, _ = s.administrator.RefreshView(ctx) // The control group may be among the stopped ones.
+		undecided = nil
+		for _, group := range v.ListLeaderlessGroups() {
+			if _, isLost := v.DescribeStop(group); !isLost {
+				undecided = append(undecided, topology.FormatGroup(group))
+			}
+		}
+		if len(undecided) == 0 && !hasOutdatedTopology(v) || time.Now().After(deadline) || ctx.Err() != nil {
+			return v, undecided
+		}
+	}
+}
+
+// hasOutdatedTopology reports whether a metadata node knows of a later change, which may have moved replicas to nodes that v lacks.
+func hasOutdatedTopology(v topology.View) bool {
+	for _, report := range v.Reports {
+		if report.TopologyVersion > v.GetTopologyVersion() {
+			return true
+		}
+	}
+	return false
+}
+
+// planRestore takes a nil backup if there is none.
+func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, backup *api.Backup) *restoration {
+	v, undecided := s.readSettledView(ctx)
+	r, plan := &restoration{View: v, uploads: []api.BackupGroup{}}, topology.NewPlan()
+	r.plan = plan
+	if hasOutdatedTopology(v) {
+		topology.AppendFormatted(&plan.Problems, "this gateway does not know the current location of the replicas yet; repeat the restore")
+	}
+	isRollback := backup != nil && request.AcceptDataLoss
+	var silentHosts []string
+	for _, group := range v.ListGroups() {
+		if _, isLost := v.DescribeStop(group); !isLost && !isRollback {
+			continue
+		}
+		r.groups, silentHosts = append(r.groups, group), append(silentHosts, v.ListSilentHosts(group)...)
+		switch source, _, err := chooseRestoreSource(v, group); {
+		case err != nil:
+			topology.AppendFormatted(&plan.Problems, "%v", err)
+		case isRollback || backup != nil && isBehindBackup(source, backup.Groups[group]):
+			upload := backup.Groups[group]
+			upload.StagedWrites = nil
+			upload.Node = v.GetName(chooseUploadTarget(v, group, source.Node))
+			r.uploads = append(r.uploads, upload)
+			topology.AppendFormatted(&plan.Actions, "continue %s from the backup of %s (index %d)", topology.FormatGroup(group), backup.Time.Format(time.RFC3339), upload.Index)
+		case source.LastIndex <= topology.EmptyLogIndex:
+			topology.AppendFormatted(&plan.Actions, "continue %s empty", topology.FormatGroup(group))
+		default:
+			topology.AppendFormatted(&plan.Actions, "continue %s from %s (index %d)", topology.FormatGroup(group), v.GetName(source.Node), source.LastIndex)
+		}
+	}
+	if len(r.uploads) > 0 && r.uploads[0].Group == uint32(cluster.ControlGroup) && s.member.CollectKnownMap(ctx).GetVersion() == 0 {
+		topology.AppendFormatted(&plan.Warnings, "no running gateway has a copy of the cluster map, so keys and grants that were revoked after the backup are listed again, and lifecycle rules are disabled; start a gateway that has kept its data directory")
+	}
+	if slices.Contains(r.groups, cluster.ControlGroup) {
+		plan.Warnings = append(plan.Warnings, topology.SuspensionWarning)
+	}
+	if len(undecided) > 0 && !isRollback {
+		topology.AppendFormatted(&plan.Warnings, "these groups have no leader and are not known to have lost metadata, so they stay as they are: %s", topology.FormatNames(undecided))
+	}
+	if len(r.groups) == 0 {
+		topology.AppendFormatted(&plan.Problems, "no Raft group has lost metadata")
+	} else {
+		topology.AppendFormatted(&plan.Warnings, "later writes and deletes are undone; their bytes stay on the storage nodes, for 'mobula admin salvage'. If the current metadata disks still exist, start the nodes on them instead")
+		topology.AppendFormatted(&plan.Warnings, "all running jobs end, and no earlier job can be retried")
+	}
+	if slices.Sort(silentHosts); len(silentHosts) > 0 {
+		findings := &plan.Problems
+		if request.Force {
+			findings = &plan.Warnings
+		}
+		topology.AppendFormatted(findings, "the replicas on %s do not answer and may be intact; start them, or force the restore if their disks are lost", strings.Join(slices.Compact(silentHosts), ", "))
+	}
+	return r
+}
+
+// isBehindBackup compares indexes within an epoch, because a group that was rolled back may have elected higher terms since.
+func isBehindBackup(replica topology.Replica, saved api.BackupGroup) bool {
+	generation, _ := consensus.SplitTerm(replica.LastTerm)
+	savedGeneration, _ := consensus.SplitTerm(saved.Term)
+	return cmp.Or(cmp.Compare(generation, savedGeneration), cmp.Compare(replica.LastIndex, saved.Index)) < 0
+}
+
+// chooseUploadTarget spreads the groups over the running replicas of the data sites. It avoids those that a move is about to delete.
+func chooseUploadTarget(v topology.View, group consensus.GroupID, fallback rpc.NodeID) rpc.NodeID {
+	replicas := slices.DeleteFunc(v.ListReplicas(group), func(replica topology.Replica) bool {
+		return replica.Failure != "" || !slices.Contains(v.GetDataSites(), v.GetNode(replica.Node).GetSite())
+	})
+	if len(replicas) == 0 {
+		return fallback
+	}
+	isLeaving := func(replica topology.Replica) bool {
+		return !slices.Contains(v.GetReplicas(group), replica.Node) || v.GetNode(replica.Node).GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE
+	}
+	if remaining := slices.DeleteFunc(slices.Clone(replicas), isLeaving); len(remaining) > 0 {
+		replicas = remaining
+	}
+	return replicas[int(group)%len(replicas)].Node
+}
+
+// buildInstallRequest takes a backup whose ID is valid. A shard's amendment is the argument of shard.PrepareBackup.
+func buildInstallRequest(backup *api.Backup, group consensus.GroupID, mapAmendment *clusterpb.BackupAmendment) (*consensuspb.InstallRequest, error) {
+	id, err := parseBackupID(backup.ID)
+	request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: id}
+	if err != nil {
+		return nil, err
+	} else if group == cluster.ControlGroup {
+		request.Amendment, err = mapAmendment.MarshalVT()
+		return request, err
+	}
+	saved := &metadatapb.Backup{}
+	if err := saved.UnmarshalVT(backup.Groups[group].StagedWrites); err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "staged_writes of %s is damaged: %w", topology.FormatGroup(group), err)
+	}
+	saved.Id, saved.Index = id, backup.Groups[group].Index
+	request.Amendment, err = saved.MarshalVT()
+	return request, err
+}
+
+// endJobsOfOtherShards does to the shards that stay what a restore does to the others. It precedes the restore, so that it ends no later job.
+func (s *Service) endJobsOfOtherShards(ctx context.Context, r *restoration) {
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for shardID := range r.GetShardCount() {
+		if group := cluster.GetShardGroup(shardID); !slices.Contains(r.groups, group) && r.FindLeader(group) != nil {
+			end := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_EndJobs{EndJobs: true}}
+			calls.Go(func() error { return s.objects.Metadata.ChangeRecovery(ctx, shardID, end) })
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		topology.AppendFormatted(&r.plan.Warnings, "the jobs of an intact shard may continue; cancel them: %v", err)
+	}
+}
+
+func (s *Service) buildRestoreAmendment(ctx context.Context, r *restoration) (*clusterpb.BackupAmendment, error) {
+	amendment, err := s.member.NewAmendment(ctx)
+	if err != nil {
+		return nil, err
+	}
+	amendment.Known, amendment.NeedsSalvage = r.MergeKnownRows(s.member.CollectKnownMap(ctx)), true
+	amendment.KeepsLaterBuckets = len(r.uploads) < len(r.ListGroups())
+	return amendment, nil
+}
+
+// restoreGroups takes a nil backup if there is none.
+func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api.Backup) error {
+	amendment, err := s.buildRestoreAmendment(ctx, r)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(r.groups, cluster.ControlGroup) && r.FindLeader(cluster.ControlGroup) != nil {
+		stepCtx, cancel := object.WithStepTimeout(ctx)
+		defer cancel()
+		if err := s.member.SetSalvagePending(stepCtx, true); err != nil {
+			return err
+		}
+	}
+	amendmentCommand, err := cluster.EncodeAmendmentCommand(amendment)
+	if err != nil {
+		return err
+	}
+	restoreCommand, err := shard.EncodeRestoreCommand()
+	if err != nil {
+		return err
+	}
+	s.endJobsOfOtherShards(ctx, r)
+	v := topology.ReadView(ctx, s.member, r.Map, r.groups)
+	var promotions errgroup.Group
+	for _, group := range r.groups {
+		promotions.Go(func() error {
+			source, highestTerm, err := chooseRestoreSource(v, group)
+			if err != nil {
+				return err
+			}
+			command := restoreCommand
+			if group == cluster.ControlGroup {
+				command = amendmentCommand
+			}
+			index := slices.IndexFunc(r.uploads, func(upload api.BackupGroup) bool { return upload.Group == uint32(group) })
+			if index < 0 {
+				return s.member.PromoteReplica(ctx, source.Node, group, highestTerm, command)
+			}
+			request, err := buildInstallRequest(backup, group, amendment)
+			if err != nil {
+				return err
+			}
+			request.HighestTerm = highestTerm
+			_, err = consensus.InstallBackupMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node), request)
+			return err
+		})
+	}
+	if err := promotions.Wait(); err != nil {
+		return err
+	}
+	if err := s.waitForNewEpochs(ctx, v, r.groups); err != nil {
+		return err
+	}
+	clusterMap, err := s.member.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	if clusterMap, err = s.administrator.RestartSiteJoin(ctx, clusterMap); err != nil {
+		topology.AppendFormatted(&r.plan.Warnings, "site %q may lack copies until 'mobula admin fsck' is clean: %v", clusterMap.GetLastJoiningSite(), err)
+	}
+	// A restored shard has lost the later fences. The controller repeats them, and an error would make the client repeat the restore.
+	if err := topology.FenceShards(ctx, s.objects.Metadata, clusterMap); err != nil {
+		topology.AppendFormatted(&r.plan.Warnings, "writes resume once the restored groups have been copied to their other replicas: %v", err)
+	}
+	r.plan.StoppedGroups = s.listStoppedGroups(ctx, r.groups)
+	return nil
+}
+
+// listStoppedGroups names the groups, other than restored, that do not serve.
+func (s *Service) listStoppedGroups(ctx context.Context, restored []consensus.GroupID) (names []string) {
+	if len(restored) == len(s.member.GetMap().ListGroups()) {
+		return nil
+	}
+	v, _ := s.readSettledView(ctx)
+	for _, group := range v.ListGroups() {
+		if status := v.DescribeGroup(group); !slices.Contains(restored, group) && (status.MetadataLost || status.Leader == "") {
+			names = append(names, status.Name)
+		}
+	}
+	return names
+}
+
+// waitForNewEpochs returns once each group has a leader in a later generation than in previous.
+func (s *Service) waitForNewEpochs(ctx context.Context, previous topology.View, groups []consensus.GroupID) error {
+	for {
+		v := topology.ReadView(ctx, s.member, previous.Map, nil)
+		index := slices.IndexFunc(groups, func(group consensus.GroupID) bool {
+			_, highestTerm, _ := chooseRestoreSource(previous, group) // The promotion has checked the error.
+			previousGeneration, _ := consensus.SplitTerm(highestTerm)
+			generation, _ := consensus.SplitTerm(v.FindLeader(group).GetTerm())
+			return generation <= previousGeneration
+		})
+		if index < 0 {
+			return nil
+		}
+		if wait.Sleep(ctx, settlingInterval) != nil {
+			return rpc.Errorf(rpc.NotReady, "the restored %s has no leader yet; see 'mobula admin status'", topology.FormatGroup(groups[index]))
+		}
+	}
+}
