@@ -1,0 +1,40 @@
+# The root of a sandbox with an image
+
+**Problem.** A sandbox needs an image's files as its root, with its own `/work`, `/tmp`, `/dev`, `/proc`, the task's account, and
+perhaps a prefix at a path that does not exist. The image may have a link or a file at any of those paths, and the node has no root.
+
+| Option | Result |
+| --- | --- |
+| An overlay of a tmpfs with the mount points over the image | Three mounts whatever the image holds. But each sandbox gets its own dentries and inodes, whether inotify sees an open of a lower file depends on the kernel's version, and [the cache](image-cache.md) needs those events. It cannot add a directory below the host's `/usr` if that has a mount in it. Not built |
+| Create the mount points in the unpacked tree | The tree would differ from its digest, and the host's `/usr` is read-only. Not built |
+| A tmpfs with a bind mount of each top-level entry; a read-only directory that needs another entry is covered in the same way | Chosen. It is how the host's root was built already, so tasks pay nothing, and one function serves `/etc/passwd`, `/var/tmp`, tool directories and prefixes, over an image or the host |
+
+The sandbox's own top-level names are never taken from the image. Every other target is resolved with `filepath-securejoin` inside the new
+root before anything is created, so an absolute link cannot lead a mount to the host. That also fixed a tool directory that is an absolute link below `/usr`.
+A mount point below `/tmp` had left its parents writable and outside the reset between tasks. They are a read-only tmpfs now.
+
+Bind mounts share inodes, so a task can take an advisory lock on an image's file that another job's task sees, as on the host's `/usr`. Named pipes
+would be a channel between jobs, so the cache does not create an image's.
+
+## Which programs a fast path may stand in for
+
+The filters identified a program by its name, its directory and a string such as `GNU coreutils` in its file. In an image, `sha1sum` copied to
+`/usr/bin/md5sum` passes all three. The options were a list of digests (outdated by each Debian update), running `--version` (a wrapper passes it on), and
+comparing with the real program on the first inputs (proves nothing about the next). Chosen: the file's MD5 equals that of the node's own program of that name, or
+is the one that the image's dpkg database has for it. `/etc/ld.so.preload` turns all fast paths off. Conda's and Red Hat's programs thus always run as processes.
+
+## awk
+
+On the host, `awk` is a link to gawk, because Debian's mawk prints 3000000001 as `3e+09`. In an image nothing is linked: it may have no gawk, the node's would not
+find its libraries, and the promise of an image is that it runs as it does elsewhere. Searching the output for mangled integers was a guess from text, and is deleted.
+
+## Loopback
+
+One ioctl. A sandbox runs task after task in one network namespace, and a server that closes first leaves its port in TIME_WAIT, so the next task's `bind` failed
+without `SO_REUSEADDR`. A new namespace for each task takes kernel-global locks. `tcp_max_tw_buckets=0` in the namespace costs nothing.
+
+## Hard links among the files of --init
+
+Overlayfs copies a file up under the name by which it is written, and `index=on` needs a capability of the initial user namespace. Options: fail a task that has
+changed such a file (it can hide that by a rename); make those files read-only (a `chmod` gets past it); copy them up and link them again before each task (costs their size each time).
+Chosen: the last, once for each overlay, and again only if a digest of the copies' inodes and ctimes has changed. A job without such links pays nothing.
