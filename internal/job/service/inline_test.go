@@ -42,7 +42,7 @@ func TestOutputsOnBothSidesOfTheInlineLimitAreOrdinaryObjects(t *testing.T) {
 		id := f.submitJob(f.newSpec(mapPhase("cat")))
 		f.waitForEnd(id, api.JobSucceeded)
 		for _, phase := range []api.Phase{mapPhase("cat"), reducePhase("tr -d '\n'", 1), reducePhase("tr -d '\n'", 2)} {
-			spec := api.JobSpec{Phases: []api.Phase{phase}, Inputs: []string{f.getURL("out/" + id + "/")}}
+			spec := api.JobSpec{Phases: []api.Phase{phase}, Inputs: []string{f.getURL("out/" + id + "/")}, Join: api.JoinBytes}
 			require.Len(t, f.runJob(spec), len(concatenation))
 		}
 		for inputKey, content := range contents {

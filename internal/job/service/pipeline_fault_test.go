@@ -114,7 +114,7 @@ func TestSplitNeverReadsADamagedCopy(t *testing.T) {
 		f.corruptCopy(source, source.Copies[index])
 		// The damaged piece is the third, which the task's two slots leave to the other holder.
 		spec := f.newSpec(mapPhase("sleep 0.3; cat"))
-		spec.Inputs, spec.SplitBytes = []string{f.getURL(key)}, 800<<10
+		spec.Inputs, spec.SplitBytes, spec.RecordLines = []string{f.getURL(key)}, 800<<10, 1
 		require.True(t, content == f.runJob(spec))
 	}
 }

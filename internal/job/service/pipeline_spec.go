@@ -82,7 +82,7 @@ func (p *parsedSpec) parseSplit(spec *api.JobSpec) error {
 		return nil
 	case spec.SplitBytes == 0:
 		return rpc.Errorf(rpc.Invalid, "record-lines requires split, and so does split-format")
-	case spec.RecordLines != 0 && spec.SplitFormat != "":
+	case !hasDeclaration || spec.RecordLines != 0 && spec.SplitFormat != "":
 		return rpc.Errorf(rpc.Invalid, "split requires either record-lines N, or split-format fastq, fasta, csv, tsv, vcf or sam")
 	case spec.SplitFormat != "" && !split.IsFormat(spec.SplitFormat):
 		return rpc.Errorf(rpc.Invalid, "split-format %.200q is not fastq, fasta, csv, tsv, vcf or sam", spec.SplitFormat)

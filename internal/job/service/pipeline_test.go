@@ -353,6 +353,7 @@ func testPipelineRefusals(f *fixture) {
 		"record-lines requires split": func(spec *api.JobSpec) { spec.RecordLines = 4 },
 		"split excludes sidecars":     func(spec *api.JobSpec) { spec.SplitBytes, spec.RecordLines, spec.Sidecars = 1<<20, 1, []string{".bai"} },
 		"below the minimum":           func(spec *api.JobSpec) { spec.SplitBytes, spec.RecordLines = 1, 1 },
+		"split requires either":       func(spec *api.JobSpec) { spec.SplitBytes = 1 << 20 },
 		"either record-lines":         func(spec *api.JobSpec) { spec.SplitBytes, spec.RecordLines, spec.SplitFormat = 1<<20, 1, api.SplitVCF },
 		"is not fastq":                func(spec *api.JobSpec) { spec.SplitBytes, spec.SplitFormat = 1<<20, "bam" },
 		"no-header requires":          func(spec *api.JobSpec) { spec.SplitBytes, spec.SplitFormat, spec.NoHeader = 1<<20, api.SplitVCF, true },
