@@ -15,10 +15,8 @@ import (
 const (
 	// threadLimit bounds a task's processes and threads together. The
 	// watchdog enforces it, and the kernel enforces hardThreadLimit between checks.
-	threadLimit = 1024
-	// monitorLimit bounds the monitors of decompressors. Until its execve, a decompressor counts as one too.
-	monitorLimit    = 2 * threadLimit
-	hardThreadLimit = threadLimit + monitorLimit
+	threadLimit     = 1024
+	hardThreadLimit = 3 * threadLimit
 
 	// sortBufferDivisor sizes GNU sort's buffer, so that several sorts in one pipeline fit in the memory limit.
 	sortBufferDivisor = 4

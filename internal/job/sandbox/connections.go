@@ -5,7 +5,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 )
 
 // stageConnections gives descriptors to a group of processes, and then updates the channels behind them.
@@ -13,7 +13,7 @@ type stageConnections struct {
 	*execution
 	readers []channelReader
 	// capture is the buffer that receives what the group writes to stdoutPipe, which is e.stdout from captureStart on.
-	capture      *shell.Channel
+	capture      *interpreter.Channel
 	captureStart int
 	// writesStdout is set if the group writes the task's own stdout.
 	writesStdout bool
@@ -21,24 +21,24 @@ type stageConnections struct {
 
 // channelReader is an open input file, or the read end of a pipe with a buffer's data.
 type channelReader struct {
-	channel    *shell.Channel
+	channel    *interpreter.Channel
 	descriptor int
 	// isFed is set for the one pipe that e.feeder fills as the group reads.
 	isFed bool
 }
 
 // openDescriptors returns the standard descriptors, and then those of the substitutions.
-func (c *stageConnections) openDescriptors(channels shell.Channels, substitutions []*shell.Channel) (descriptors []int, err error) {
+func (c *stageConnections) openDescriptors(channels interpreter.Channels, substitutions []*interpreter.Channel) (descriptors []int, err error) {
 	descriptors = make([]int, len(channels), len(channels)+len(substitutions))
 	for index, channel := range channels {
 		switch channel.Kind {
-		case shell.NullDevice:
+		case interpreter.NullDevice:
 			descriptors[index] = c.nullDevice
-		case shell.OpenFile:
+		case interpreter.OpenFile:
 			descriptors[index] = channel.Descriptor
-		case shell.TaskStderr:
+		case interpreter.TaskStderr:
 			descriptors[index] = c.stderrPipe[1]
-		case shell.TaskStdout:
+		case interpreter.TaskStdout:
 			descriptors[index], c.writesStdout = c.stdoutPipe[1], true
 		default:
 			if index == 0 {
@@ -61,12 +61,12 @@ func (c *stageConnections) openDescriptors(channels shell.Channels, substitution
 
 // openReader presents a channel with an unknown offset from its start, so that finish can tell whether it was read.
 // A program can use a file without moving its offset, as wc -c does.
-func (c *stageConnections) openReader(channel *shell.Channel) (descriptor int, err error) {
+func (c *stageConnections) openReader(channel *interpreter.Channel) (descriptor int, err error) {
 	if channel.HasUnknownOffset {
-		channel.Offset, c.needsRerun = 0, c.needsRerun || channel.Kind == shell.InputFile
+		channel.Offset, c.needsRerun = 0, c.needsRerun || channel.Kind == interpreter.InputFile
 	}
 	reader := channelReader{channel: channel}
-	if channel.Kind == shell.InputFile {
+	if channel.Kind == interpreter.InputFile {
 		if reader.descriptor, err = openForReading(c.variables.InputFile); err == nil && channel.Offset > 0 {
 			_, err = unix.Seek(reader.descriptor, int64(channel.Offset), io.SeekStart)
 		}
@@ -104,7 +104,7 @@ func (c *stageConnections) finish() error {
 		if offset != channel.Offset {
 			c.needsRerun = c.needsRerun || channel.HasUnknownOffset || offset > len(channel.Data)
 			// What a program leaves in a pipe depends on the timing of the writes.
-			channel.Offset, channel.HasUnknownOffset = offset, channel.Kind == shell.Buffer && offset < len(channel.Data)
+			channel.Offset, channel.HasUnknownOffset = offset, channel.Kind == interpreter.Buffer && offset < len(channel.Data)
 		}
 	}
 	if c.capture != nil && !c.needsRerun {
@@ -115,7 +115,7 @@ func (c *stageConnections) finish() error {
 }
 
 func (c *stageConnections) getOffset(reader channelReader) (int, error) {
-	if reader.channel.Kind == shell.Buffer {
+	if reader.channel.Kind == interpreter.Buffer {
 		unreadSize, err := unix.IoctlGetUint32(reader.descriptor, unix.TIOCINQ)
 		if reader.isFed {
 			unreadSize += uint32(len(c.feeder.data))
@@ -130,20 +130,20 @@ func (c *stageConnections) getOffset(reader channelReader) (int, error) {
 }
 
 // writeChannel writes for a filter or for the interpreter. If it cannot, the execution is void.
-func (e *execution) writeChannel(channel *shell.Channel, data []byte) {
+func (e *execution) writeChannel(channel *interpreter.Channel, data []byte) {
 	ok := true
 	switch channel.Kind {
-	case shell.TaskStdout:
+	case interpreter.TaskStdout:
 		e.stdout = append(e.stdout, data...)
 		ok = len(e.stdout) <= maxProvisionalOutputBytes
-	case shell.Buffer:
+	case interpreter.Buffer:
 		channel.Data = append(channel.Data, data...)
 		ok = len(channel.Data) <= maxProvisionalOutputBytes
-	case shell.TaskStderr:
+	case interpreter.TaskStderr:
 		if ok = len(e.stderr)+len(data) <= stderrLogBytes; ok {
 			e.stderr, e.stderrSize = append(e.stderr, data...), e.stderrSize+int64(len(data))
 		}
-	case shell.OpenFile:
+	case interpreter.OpenFile:
 		count, _ := unix.Write(channel.Descriptor, data)
 		ok = count == len(data)
 	}

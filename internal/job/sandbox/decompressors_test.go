@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const damageMessage = "found its input truncated or corrupt"
@@ -36,7 +34,7 @@ func TestDamageFailsTheTaskAtAnyDepth(t *testing.T) {
 	}
 }
 
-func TestAnotherStatusExcusesNoDamage(t *testing.T) {
+func TestAnotherStatusHidesNoDamage(t *testing.T) {
 	t.Parallel()
 	const setup = "seq 1000 | gzip | head -c 500 >a.gz; mkfifo p q; "
 	// The script finds the damage while the tested program runs.
@@ -52,7 +50,7 @@ func TestAnotherStatusExcusesNoDamage(t *testing.T) {
 	s.requireOutput(setup+"timeout 100 grep -q X /dev/null && echo found; set +e; zgrep -c X a.gz", "0\n")
 }
 
-func TestUnknownMessageIsDamageAndSilenceDependsOnTheInput(t *testing.T) {
+func TestDamageDependsOnTheFileAndNotOnAMessage(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	s.requireOutput("mkdir -p d/e; echo 1 | gzip >d/a.gz; sh -c 'zgrep -h 1 d/* | wc -l'", "1\n")
@@ -78,7 +76,7 @@ func TestTestedDamagePasses(t *testing.T) {
 	}
 }
 
-func TestMonitorsRecognizeEachDecompressor(t *testing.T) {
+func TestEachDecompressorIsRecognized(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"gzip", "pigz", "bgzip", "bzip2", "xz", "zstd", "lz4"} {
 		if findProgram(systemPathValue, name) == "" {
@@ -91,31 +89,28 @@ func TestMonitorsRecognizeEachDecompressor(t *testing.T) {
 		s.requireOutput(formatCommand("Z -dc <packed | wc -l; Z -dc absent; Z -d <plain >f; Z -dc <packed | head -1"), "50000\n1\n")
 		s.requireFailure(formatCommand("head -c 5000 packed | Z -dc | wc -l"), api.NonZeroExit, damageMessage)
 		s.requireFailure(formatCommand("{ head -c 5000 packed; echo 1234567; tail -c +5009 packed; } | Z -dc | wc -l"), api.NonZeroExit, damageMessage)
-		s.requireFailure(formatCommand("head -c -28 packed | Z -dc | wc -l"), api.NonZeroExit, damageMessage)
+		s.requireFailure(formatCommand("head -c -40 packed >cut; Z -dc cut | wc -l; rm cut"), api.NonZeroExit, damageMessage)
+		s.requireFailure(formatCommand("head -c -40 packed >cut; Z -dc <cut | wc -l; cat packed >cut"), api.NonZeroExit, damageMessage)
 	}
 }
 
-func TestMonitorIsTransparent(t *testing.T) {
+func TestDecompressorIsTheRealProgram(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requirePrograms("ldd")
+	s.requireOutput("ldd $(type -P gzip) >libraries", "")
 	s.requireOutput("echo a | gzip >a.gz; zcat /dev/fd/10 10<a.gz; gunzip a.gz; cat a; zcat a 2>&1 || echo $?", "a\na\n\ngzip: a: not in gzip format\n1\n")
 	s.requireOutput("seq 100000 | gzip >a.gz; zcat a.gz | head -1; echo ${PIPESTATUS[0]}", "1\n141\n")
-	s.requireOutput("mkfifo p; gzip -dc <>p & kill $!; wait; timeout 0.2 gzip -dc <>p || echo $?", "124\n")
-	s.requireOutput("mkfifo p; seq 100000 | gzip >a.gz; gzip -dc a.gz 1<>p & read -r line <p; kill -9 $!", "")
+	s.requireOutput(`seq 100000 | gzip | sh -c "trap '' PIPE; zcat | head -1"`, "1\n")
+	s.requireTaskOutput(newTask("bash -c '(ulimit -u 1; exec gzip -d) | wc -l'", compressBytes(generateReads(1, 100))), "100\n")
 	s.requireFailure("echo text >a.gz; sh -c 'zcat a.gz | wc -l'", api.NonZeroExit, damageMessage)
 }
 
-func TestMonitorKeepsTheStatusUnderLoad(t *testing.T) {
+func TestAllowedDamageOfATasksOwnFilePasses(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{DisableCgroups: true}).newSandbox(Spec{Limits: Limits{CPU: 8}, keepsPriority: true})
-	s.requireOutput("echo 1 | gzip >a.gz; yes a.gz | head -2000 | xargs -P8 -n1 gzip -dc | wc -l", "2000\n")
-}
-
-func TestDecompressorOfAToolDirectoryIsMonitored(t *testing.T) {
-	t.Parallel()
-	directory := installGzipCopies(t, "bin/pigz")
-	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
-	s.requireFailure("sh -c 'seq 1000 | gzip | head -c 500 | pigz -d | wc -l'", api.NonZeroExit, "pigz "+damageMessage)
+	s := newFixture(t, Config{}).newSandbox(Spec{AllowsDamagedInputs: true})
+	s.requireOutput("seq 1000 | gzip | head -c 5 >a.gz; sh -c 'zcat a.gz | wc -l'", "0\n")
+	s.requireFailure("seq 1000 | gzip | head -c 5 >a.gz; zcat a.gz | wc -l", api.NonZeroExit, "zcat (stage 1 of 2)")
 }
 
 // installGzipCopies returns a tool directory with a copy of gzip at each of the relative paths.
@@ -135,96 +130,25 @@ func installGzipCopies(t *testing.T, paths ...string) string {
 	return directory
 }
 
-func TestDecompressorOfACondaEnvironmentIsMonitored(t *testing.T) {
+func TestDecompressorIsRecognizedAtAnyPath(t *testing.T) {
 	t.Parallel()
-	directory := installGzipCopies(t, "envs/qc/bin/gzip", "versions/2/bin/gzip")
-	for name, target := range map[string]string{"alias": "qc", "current": "../versions/2", "dangling": "absent", "file": "qc/bin/gzip"} {
-		require.NoError(t, os.Symlink(target, filepath.Join(directory, "envs", name)))
-	}
-	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
-	for _, name := range []string{"qc", "alias", "current"} {
-		activation := "PATH=" + directory + "/envs/" + name + "/bin:$PATH; "
-		s.requireOutput(activation+"seq 1000 | gzip | sh -c 'zcat | wc -l'", "1000\n")
-		s.requireFailure(activation+"seq 1000 | gzip | head -c 500 | sh -c 'zcat | wc -l'", api.NonZeroExit, "gzip "+damageMessage)
-	}
-}
-
-func TestSpareSandboxMonitorsANewCondaEnvironment(t *testing.T) {
-	t.Parallel()
-	directory := installGzipCopies(t, "envs/old/bin/gzip", "staging/qc/bin/gzip")
-	f := newFixture(t, Config{ToolDirectories: []string{directory}, SpareCount: 1})
-	f.manager.prepareSpare(Root{})
-	require.NoError(t, os.Rename(directory+"/staging/qc", directory+"/envs/qc"))
-	f.newSandbox(Spec{}).requireFailure("PATH="+directory+"/envs/qc/bin:$PATH; seq 1000 | gzip | head -c 500 | sh -c 'zcat | wc -l'", api.NonZeroExit, damageMessage)
-}
-
-func TestDecompressorWithAVersionSuffixIsMonitored(t *testing.T) {
-	t.Parallel()
-	directory := installGzipCopies(t, "bin/gzip-1.12")
-	require.NoError(t, os.Symlink("gzip-1.12", directory+"/bin/gzip"))
-	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
-	for _, reader := range []string{"gzip -d", "zcat", "gzip-1.12 -d"} {
-		for range 3 { // Later runs may take shortcuts.
-			s.requireOutput("seq 1000 | gzip | "+reader+" | wc -l", "1000\n")
-			command, input := "bash -c '"+reader+" | wc -l'", compressBytes(generateReads(1, 100))
-			s.requireTaskOutput(newTask(command, input), "100\n")
-			s.requireTaskOutput(newTask(reader+" >f || echo damaged", input[:500]), "damaged\n")
-			s.requireTaskOutput(newTask("R='"+reader+"'; $R >f || echo damaged", input[:500]), "damaged\n")
-			_, failure := s.runTask(newTask(command, input[:500]))
-			require.NotNil(t, failure, command)
-			require.Contains(t, failure.Message, damageMessage, command)
+	directory := installGzipCopies(t, "envs/qc/bin/pigz", "bin/gzip-1.12", "bin/gzip-shared", "bin/multicall")
+	require.NoError(t, errors.Join(os.Symlink("multicall", directory+"/bin/gzip"), os.Symlink("gzip-shared", directory+"/bin/alias_link")))
+	binary, err := os.ReadFile(directory + "/bin/multicall")
+	require.NoError(t, err)
+	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{Assets: []File{{Name: "tools/gzip", Data: binary}}})
+	for _, reader := range []string{"gzip -d", "zcat", "gzip-1.12 -d", "gzip-shared -d", "alias_link -d", directory + "/envs/qc/bin/pigz -d", "tools/gzip -d"} {
+		formatCommand := func(stages string) string {
+			return "/bin/gzip | head -c 500 | " + strings.ReplaceAll(stages, "Z", reader)
 		}
+		for range 3 { // Later runs may take a fast path.
+			s.requireTaskOutput(newTask(formatCommand("bash -c 'Z | wc -l'"), generateReads(1, 2)), "2\n")
+		}
+		_, failure := s.runTask(newTask(formatCommand("bash -c 'Z | wc -l'"), generateReads(1, 100)))
+		require.NotNil(t, failure, reader)
+		require.Contains(t, failure.Message, damageMessage, reader)
+		s.requireTaskOutput(newTask(formatCommand("Z >f || echo damaged"), generateReads(1, 100)), "damaged\n")
 	}
-}
-
-func TestKnownBugDecompressorInAnotherSubdirectoryIsNotMonitored(t *testing.T) {
-	t.Parallel()
-	directory := installGzipCopies(t, "gzip-1/bin/gzip")
-	s := newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
-	reader := " | sh -c '" + directory + "/gzip-1/bin/gzip -d | wc -l'"
-	s.requireOutput("seq 1000 | gzip"+reader, "1000\n")
-	var violation error
-	if _, failure := s.runTask(newTask("seq 1000 | gzip | head -c 500"+reader, nil)); failure == nil {
-		violation = errors.New("the task succeeded on a truncated input")
-	}
-	testenv.ExpectBug(t, "K11", violation)
-}
-
-// newSuffixedGzipSandbox returns a sandbox whose gzip is a link to gzip-shared.
-func newSuffixedGzipSandbox(t *testing.T) testSandbox {
-	directory := installGzipCopies(t, "bin/gzip-shared")
-	require.NoError(t, os.Symlink("gzip-shared", directory+"/bin/gzip"))
-	return newFixture(t, Config{ToolDirectories: []string{directory}}).newSandbox(Spec{})
-}
-
-func TestLinkToADecompressorWithAnySuffixIsMonitored(t *testing.T) {
-	t.Parallel()
-	s := newSuffixedGzipSandbox(t)
-	s.requireFailure("seq 1000 | gzip | head -c 500 | sh -c 'zcat | wc -l'", api.NonZeroExit, damageMessage)
-	s.requireOutput("seq 1000 | gzip | head -c 500 | gzip -d >f || echo damaged", "damaged\n")
-	s.requireOutput("seq 1000 | gzip | head -c 500 | gzip-shared -d >f || echo damaged", "damaged\n")
-}
-
-func TestKnownBugMonitorThatCannotForkRecordsNothing(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	var violation error
-	if stdout, failure := s.runTask(newTask("bash -c '(ulimit -u 1; exec gzip -d) | wc -l'", compressBytes(generateReads(1, 100)))); failure == nil && stdout != "100\n" {
-		violation = fmt.Errorf("the task counted %q lines, expected 100", stdout)
-	}
-	testenv.ExpectBug(t, "N342", violation)
-}
-
-func TestKnownBugLddSeesTheMonitor(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	s.requirePrograms("ldd")
-	s.requireOutput("ldd "+originalRootPath+"$(realpath $(type -P gzip)) >libraries", "")
-	var violation error
-	if _, failure := s.runTask(newTask("ldd $(type -P gzip)", nil)); failure != nil {
-		violation = errors.New(failure.Message)
-	}
-	testenv.ExpectBug(t, "N343", violation)
 }
 
 func TestRecordsIgnoreTheTasksFileSettings(t *testing.T) {
@@ -233,18 +157,6 @@ func TestRecordsIgnoreTheTasksFileSettings(t *testing.T) {
 	s.requireFailure("umask 777; echo $(false)", api.NonZeroExit, "false")
 	s.requireFailure("ulimit -f 0; echo $(false)", api.NonZeroExit, "false")
 	s.requireFailure("echo $(false); rm -rf /dev/shm/.m* /dev/shm/*", api.NonZeroExit, "false")
-}
-
-func TestCompressorThatOutlivesItsScriptFinishes(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	// The first gzip reads its input only after the watchdog has ended the decompressor whose monitor was killed.
-	const setup = "mkfifo input p q; seq 100000 | gzip >a.gz; "
-	const waitForCheck = "; exec 3>input; gzip -dc a.gz 4>q 1<>p & exec 4<q; read -r line <p; kill -9 $!; cat <&4; "
-	for _, script := range []string{"bash -c 'gzip <input &'", "bash -c ': > >(gzip <input)'"} {
-		s.requireOutput(setup+"{ "+script+waitForCheck+"echo a >&3; } | zcat", "a\n")
-	}
-	s.requireOutput(setup+"bash -c 'zcat <input &'"+waitForCheck+"echo a | gzip >&3", "a\n")
 }
 
 func TestShortPlainFileIsNoDamage(t *testing.T) {

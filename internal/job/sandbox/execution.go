@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 	"github.com/mobula-store/mobula/internal/job/shell"
@@ -28,7 +29,7 @@ const (
 type execution struct {
 	*runner
 	request   *sandboxpb.Request
-	variables shell.Variables
+	variables interpreter.Variables
 	// stdin is the pipe that the node has sent, or -1.
 	stdin int
 	// shellDescriptors are the standard descriptors of request.Shell.
@@ -62,7 +63,7 @@ type execution struct {
 	hasWrittenFiles bool
 	// hasOpenPipes is set once the task has needed stdoutPipe and stderrPipe.
 	hasOpenPipes bool
-	// needsRerun voids a provisional execution. The rerun takes no shortcut.
+	// needsRerun voids a provisional execution. The rerun takes no fast path.
 	needsRerun, isRerun bool
 	// reapedCPUTime is that of the stages that ran in new processes.
 	reapedCPUTime time.Duration
@@ -73,7 +74,7 @@ type execution struct {
 }
 
 func newExecution(r *runner, request *sandboxpb.Request) *execution {
-	variables := shell.Variables{Input: string(request.InputUrl), Environment: r.planner.variables}
+	variables := interpreter.Variables{Input: string(request.InputUrl), Environment: r.planner.variables}
 	if request.HasInputTree {
 		variables.InputDirectory = inputPath
 	}
@@ -149,7 +150,7 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		rerun.isRerun = true
 		return rerun.run()
 	}
-	if failure == nil && !e.isInterpreted && e.allowsShortcuts() && e.request.Shell == nil {
+	if failure == nil && !e.isInterpreted && e.allowsFastPaths() && e.request.Shell == nil {
 		e.planner.current.interpretation.recordPlainRun(e.reapedCPUTime)
 	}
 	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.getStderrTail()}
@@ -205,9 +206,6 @@ func (e *execution) enforceLimits() (err error) {
 	// A stage that failed in a subshell does not end the main shell, and a stage may wait forever for a persistent one that was killed.
 	if e.limitFailure != nil || e.needsRerun || e.hasFailedStage() {
 		signalAll(unix.SIGKILL)
-	}
-	if e.hasNewProcesses {
-		killUnmonitoredDecompressors()
 	}
 	e.writeLog()
 	if err == nil && len(e.stdout) > 0 && !e.isProvisional && time.Since(e.watchdog.start) > maxOutputDelay {

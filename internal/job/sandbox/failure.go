@@ -1,6 +1,8 @@
 package sandbox
 
 import (
+	"time"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/api"
@@ -24,10 +26,17 @@ func (e *execution) hasFailedStage() bool {
 // findFailure returns why the command has failed, or nil. All its processes have ended.
 func (e *execution) findFailure() *sandboxpb.Failure {
 	var observed *shell.StageFailure
-	if e.checker != nil && e.runsBash() {
-		observed = e.checker.Finish(e.processes[0].status)
-	} else if e.checker != nil {
-		observed = e.checker.Finish(0)
+	if e.checker != nil {
+		var status int
+		if e.runsBash() {
+			status = e.processes[0].status
+		}
+		// A task that is void or has exceeded a limit needs no file to be decoded.
+		deadline := e.watchdog.start.Add(time.Duration(e.setup.TimeoutNanoseconds))
+		if e.needsRerun || e.limitFailure != nil {
+			deadline = time.Time{}
+		}
+		observed = e.checker.Finish(deadline, status)
 	}
 	switch {
 	case e.needsRerun:

@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
@@ -43,7 +44,7 @@ type scriptKey struct {
 // bashShebangs start a script that bash runs without options.
 var bashShebangs = []string{"#!/bin/bash\n", "#!/usr/bin/bash\n", "#!/usr/bin/env bash\n"}
 
-// interpreterHost implements shell.Host.
+// interpreterHost implements interpreter.Host.
 type interpreterHost struct {
 	*execution
 	openFiles []int
@@ -51,10 +52,10 @@ type interpreterHost struct {
 }
 
 // interpretCommand runs the command without bash. Unless that succeeds, bash runs it again and decides.
-func (e *execution) interpretCommand(standard shell.Channels) error {
+func (e *execution) interpretCommand(standard interpreter.Channels) error {
 	plan, host := e.planner.current, &interpreterHost{execution: e}
 	e.isProvisional, e.isInterpreted, e.hasInterpreterGarbage = true, true, true
-	if plan.interpretation.useCount++; !plan.command.Interpret(e.variables, standard, host, e.setup.MemoryLimitBytes) {
+	if plan.interpretation.useCount++; !interpreter.Interpret(plan.command, e.variables, standard, host, e.setup.MemoryLimitBytes) {
 		e.needsRerun = true
 		plan.interpretation.backOff()
 	}
@@ -104,8 +105,8 @@ func (r *runner) isFixedProgram(name string) bool {
 	return r.planner.searchesNodeOnly
 }
 
-func (h *interpreterHost) RunPipeline(pipeline []shell.Stage, isStrict bool) (statuses []int, ok bool) {
-	if slices.ContainsFunc(pipeline, func(stage shell.Stage) bool { return !h.isFixedProgram(stage.Arguments[0]) }) {
+func (h *interpreterHost) RunPipeline(pipeline []interpreter.Stage, isStrict bool) (statuses []int, ok bool) {
+	if slices.ContainsFunc(pipeline, func(stage interpreter.Stage) bool { return !h.isFixedProgram(stage.Arguments[0]) }) {
 		return nil, false
 	}
 	stages := h.planner.planStages(pipeline, h.variables.InputFile)
@@ -119,7 +120,7 @@ func (h *interpreterHost) RunPipeline(pipeline []shell.Stage, isStrict bool) (st
 	return statuses, h.canContinue()
 }
 
-func (e *execution) runsScript(stage shell.Stage) bool {
+func (e *execution) runsScript(stage interpreter.Stage) bool {
 	script, _ := e.FindScript(stage.Arguments)
 	return script != nil
 }
@@ -217,7 +218,7 @@ func (h *interpreterHost) openTaskFile(path string, flags int) (int, error) {
 	return -1, unix.EXDEV
 }
 
-func (h *interpreterHost) OpenFile(path string, flags int) (*shell.Channel, bool) {
+func (h *interpreterHost) OpenFile(path string, flags int) (*interpreter.Channel, bool) {
 	// Without O_NONBLOCK, a FIFO would block the runner.
 	descriptor, err := h.openTaskFile(path, flags|unix.O_NONBLOCK)
 	if err != nil {
@@ -226,10 +227,10 @@ func (h *interpreterHost) OpenFile(path string, flags int) (*shell.Channel, bool
 	h.openFiles = append(h.openFiles, descriptor)
 	var stat unix.Stat_t
 	_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, flags)
-	return &shell.Channel{Kind: shell.OpenFile, Descriptor: descriptor}, err == nil && unix.Fstat(descriptor, &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG
+	return &interpreter.Channel{Kind: interpreter.OpenFile, Descriptor: descriptor}, err == nil && unix.Fstat(descriptor, &stat) == nil && stat.Mode&unix.S_IFMT == unix.S_IFREG
 }
 
-func (h *interpreterHost) CloseFile(channel *shell.Channel) {
+func (h *interpreterHost) CloseFile(channel *interpreter.Channel) {
 	closeAll(channel.Descriptor)
 	h.openFiles = slices.DeleteFunc(h.openFiles, func(descriptor int) bool { return descriptor == channel.Descriptor })
 }
@@ -245,7 +246,7 @@ func (h *interpreterHost) StatFile(path string) (fs.FileInfo, bool) {
 	return info, err == nil
 }
 
-func (h *interpreterHost) ReadLine(channel *shell.Channel) ([]byte, bool) {
+func (h *interpreterHost) ReadLine(channel *interpreter.Channel) ([]byte, bool) {
 	data := make([]byte, maxReadLineBytes)
 	count, err := unix.Read(channel.Descriptor, data)
 	if err != nil {
@@ -259,7 +260,7 @@ func (h *interpreterHost) ReadLine(channel *shell.Channel) ([]byte, bool) {
 	return data[:end], err == nil
 }
 
-func (h *interpreterHost) Write(channel *shell.Channel, data []byte) bool {
+func (h *interpreterHost) Write(channel *interpreter.Channel, data []byte) bool {
 	h.writeChannel(channel, data)
 	return h.canContinue()
 }

@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/mobula-store/mobula/internal/job/fastpath/filter"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
-	"github.com/mobula-store/mobula/internal/job/sandbox/filter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/reads"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/shell"

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // Shell is a task that runs plain bash on streams that the caller serves. It is used for one task.
@@ -106,7 +106,7 @@ func (h *runnerHandle) runShell(request *sandboxpb.Request, s *Shell) (*sandboxp
 }
 
 // startShell starts bash in its own session, as the task's only stage.
-func (e *execution) startShell(variables shell.Variables) error {
+func (e *execution) startShell(variables interpreter.Variables) error {
 	defer closeAll(e.shellDescriptors...)
 	request := e.request.Shell
 	attributes := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Setsid: true, Setctty: len(request.TerminalType) > 0}}

@@ -25,7 +25,7 @@ func TestTaskSeesOnlySystemPrograms(t *testing.T) {
 	for _, path := range []string{f.writeBlob([]byte("secret")), "/etc/shadow", "/root", "/home", "/sys/kernel", "/run", runnerPath + "/scratch", "/proc/1/root/tmp", "/proc/1/fd/1"} {
 		s.requireFailure("stat -L "+path, api.NonZeroExit, "stat")
 	}
-	for _, path := range []string{"/new", "/usr/new", "/etc/passwd", "/dev/new", overridePath + "/new", originalRootPath + "/new"} {
+	for _, path := range []string{"/new", "/usr/new", "/etc/passwd", "/dev/new", overridePath + "/new"} {
 		require.Contains(t, s.requireFailure("touch "+path, api.NonZeroExit, "touch").Stderr, "Read-only file system")
 	}
 	s.requireOutput("ls /proc/self/fd | xargs; id -un; uname -n", "0 1 2 3\ntask\nmobula\n")

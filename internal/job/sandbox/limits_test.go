@@ -139,18 +139,6 @@ func TestTimeLimit(t *testing.T) {
 	})
 }
 
-func TestMonitorsDoNotCountAsThreads(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{keepsPriority: true, Limits: Limits{CPU: 4, MemoryBytes: 4 << 30, Timeout: 10 * time.Minute}})
-	s.requirePrograms("python3")
-	// Each decompressor blocks on its full pipe. With their monitors, the task has over 1,024 processes and threads.
-	const command = `seq 100000 | gzip >f.gz; python3 -c 'import os, subprocess, threading, time
-for reader in [subprocess.Popen(["gzip", "-dc", "f.gz"], stdout=subprocess.PIPE) for _ in range(30)]: os.read(os.dup(reader.stdout.fileno()), 1)
-for _ in range(980): threading.Thread(target=time.sleep, args=[1000], daemon=True).start()
-time.sleep(1)'`
-	s.requireOutput(command, "")
-}
-
 func TestThreadLimit(t *testing.T) {
 	runInBothModes(t, func(f *fixture) {
 		s := f.newSandbox(Spec{Limits: Limits{CPU: 4, MemoryBytes: 4 << 30}})

@@ -77,7 +77,7 @@ type persistentStage struct {
 	path         string
 	layout       stackLayout
 	allowsGetpid bool
-	shortcutPolicy
+	fastPathPolicy
 }
 
 // persistentPool holds the stages that have a process.

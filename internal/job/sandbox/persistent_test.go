@@ -33,7 +33,7 @@ func (s testSandbox) getOutcome(task Task) (outcome taskOutcome) {
 }
 
 // requireSameAsNewProcesses runs a task twice: with its input in memory, and with the
-// input on disk, for which the runner uses no shortcut and no stage of its own.
+// input on disk, for which the runner uses no fast path and no stage of its own.
 func (s testSandbox) requireSameAsNewProcesses(command, name string, input []byte) taskOutcome {
 	s.Helper()
 	task := Task{Command: command, Input: &File{Name: name, Data: input}, InputURL: "s3://runs/" + name}

@@ -8,7 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/mobula-store/mobula/internal/job/sandbox/filter"
+	"github.com/mobula-store/mobula/internal/job/fastpath/filter"
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
@@ -55,7 +56,7 @@ type plan struct {
 	// scripts is filled as tasks need them. A nil one needs bash.
 	scripts map[scriptKey]*shell.Script
 	// sequencing decides whether a filter may follow processes, which must then end before it starts.
-	interpretation, sequencing shortcutPolicy
+	interpretation, sequencing fastPathPolicy
 }
 
 type stageKey struct {
@@ -71,8 +72,8 @@ type stageHistory struct {
 }
 
 type executable struct {
-	// path is what the runner executes for the program that bash finds at visiblePath.
-	path, visiblePath string
+	// path is where bash finds the program.
+	path string
 	// If wrapper is set, path is a script that executes target.
 	wrapper *shell.Wrapper
 	target  string
@@ -90,8 +91,8 @@ type stage struct {
 	program program
 	// assignments override the task's environment.
 	assignments   []string
-	channels      shell.Channels
-	substitutions []*shell.Channel
+	channels      interpreter.Channels
+	substitutions []*interpreter.Channel
 	// filter is nil unless the runner may compute the stage. operand is then the argument that names the task's input, if there is one.
 	filter  filter.Filter
 	operand string
@@ -131,7 +132,7 @@ func (p *planner) configure(root *sandboxpb.Root, setup *sandboxpb.Setup) {
 	p.searchPath = p.variables["PATH"]
 	p.searchesNodeOnly = !slices.ContainsFunc(strings.Split(p.searchPath, ":"), func(path string) bool { return !isNodePath(path) })
 	for _, assignment := range p.assignments {
-		p.needsBash = p.needsBash || shell.AffectsBash(assignment)
+		p.needsBash = p.needsBash || interpreter.AffectsBash(assignment)
 		p.changesFilters = p.changesFilters || changesFilters(assignment)
 	}
 }
@@ -170,7 +171,7 @@ func (p *planner) setCommand(text string) error {
 	return nil
 }
 
-func (p *planner) buildEnvironment(variables shell.Variables) []*byte {
+func (p *planner) buildEnvironment(variables interpreter.Variables) []*byte {
 	environment := slices.Clip(p.environment)
 	if variables.InputFile != "" {
 		environment = appendStrings(environment, shell.InputFileVariable+"="+variables.InputFile)
@@ -182,12 +183,12 @@ func (p *planner) buildEnvironment(variables shell.Variables) []*byte {
 }
 
 // planBash returns the only stage of a command that runs in bash.
-func (p *planner) planBash(standard shell.Channels) stage {
+func (p *planner) planBash(standard interpreter.Channels) stage {
 	return stage{program: program{path: p.bashPath, arguments: p.current.command.BashArguments()}, channels: standard}
 }
 
 // planStages returns nil if pipeline is, or if one of its programs needs bash.
-func (p *planner) planStages(pipeline []shell.Stage, inputFile string) (stages []stage) {
+func (p *planner) planStages(pipeline []interpreter.Stage, inputFile string) (stages []stage) {
 	for _, expanded := range pipeline {
 		name := expanded.Arguments[0]
 		found := p.getExecutable(name)
@@ -216,7 +217,7 @@ func (p *planner) planStages(pipeline []shell.Stage, inputFile string) (stages [
 			planned.filter, planned.operand = history.getFilter(filterName, planned.program.arguments[1:], inputFile)
 		}
 		// Bash adds two variables.
-		planned.assignments = slices.Concat([]string{"SHLVL=1"}, expanded.Assignments, []string{"_=" + found.visiblePath})
+		planned.assignments = slices.Concat([]string{"SHLVL=1"}, expanded.Assignments, []string{"_=" + found.path})
 		planned.substitutions = expanded.Substitutions
 		stages = append(stages, planned)
 	}
@@ -253,9 +254,9 @@ func (p *planner) findExecutable(name string) *executable {
 	if !strings.Contains(name, "/") {
 		path = findProgram(p.searchPath, name)
 	}
-	header := readHeader(bypassMonitor(path), maxWrapperBytes)
+	header := readHeader(path, maxWrapperBytes)
 	if strings.HasPrefix(header, elfMagic) {
-		return &executable{path: bypassMonitor(path), visiblePath: path, filterName: identifyFilter(path)}
+		return &executable{path: path, filterName: identifyFilter(path)}
 	}
 	interpreter, isScript := strings.CutPrefix(header, "#!")
 	interpreter, _, _ = strings.Cut(strings.TrimLeft(interpreter, " "), "\n")
@@ -263,10 +264,10 @@ func (p *planner) findExecutable(name string) *executable {
 	if !isScript || !strings.HasPrefix(readHeader(interpreter, maxWrapperBytes), elfMagic) {
 		return nil
 	}
-	found := &executable{path: path, visiblePath: path}
+	found := &executable{path: path}
 	if wrapper := shell.ParseWrapper(header); wrapper != nil && len(header) < maxWrapperBytes && !strings.Contains(wrapper.Prefix[0], "/") {
-		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(bypassMonitor(target), maxWrapperBytes), elfMagic) {
-			found.wrapper, found.target, found.filterName = wrapper, bypassMonitor(target), identifyFilter(target)
+		if target := findProgram(p.searchPath, wrapper.Prefix[0]); strings.HasPrefix(readHeader(target, maxWrapperBytes), elfMagic) {
+			found.wrapper, found.target, found.filterName = wrapper, target, identifyFilter(target)
 		}
 	}
 	return found

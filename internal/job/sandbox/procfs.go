@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // clockTick is the unit of CPU time in /proc/PID/stat (USER_HZ).
@@ -33,9 +31,8 @@ var memoryPathPrefixes = []string{"/dev/", "/memfd:", "/SYSV", "/[", "/anon_huge
 // processUsage sums the resources of a task's live processes.
 type processUsage struct {
 	directories []string
-	// threadCount excludes the monitors of decompressors.
-	threadCount, monitorCount int64
-	cpuTime                   time.Duration
+	threadCount int64
+	cpuTime     time.Duration
 	// residentBytes includes cached file pages, and counts shared pages once for each process.
 	residentBytes int64
 	// Files that are open but have no name: on the scratch file system, and in memory.
@@ -132,11 +129,7 @@ func (u *processUsage) addStat(name string) {
 	for index := statFirstTimeField; index <= statLastTimeField; index++ {
 		u.cpuTime += time.Duration(getField(index)) * clockTick
 	}
-	if bytes.HasPrefix(stat, []byte(name+" ("+shell.MonitorName+") ")) {
-		u.monitorCount += getField(statThreadsField)
-	} else {
-		u.threadCount += getField(statThreadsField)
-	}
+	u.threadCount += getField(statThreadsField)
 	// Until its execve, a child of vfork or of the runner shows its parent's memory as its own.
 	if pid, _ := strconv.ParseInt(name, 10, 64); !sharesMemory(pid, getField(statParentField)) {
 		u.residentBytes += getField(statResidentField) * pageBytes

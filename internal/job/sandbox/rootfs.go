@@ -177,9 +177,6 @@ func enterRoot(root *sandboxpb.Root) error {
 		return errors.Join(unix.Unmount(".", unix.MNT_DETACH), unix.Chdir("/"), unix.Sethostname([]byte(b.hostname)))
 	})
 	b.prefix = ""
-	if root.IsOnHost {
-		b.addMonitors(root)
-	}
 	b.freezeDirectories()
 	return b.err
 }

@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // The runner's standard descriptors are sockets to the node.
@@ -40,7 +40,7 @@ type runner struct {
 	pool      persistentPool
 	events    processEvents
 	// links hold, in turn, what the runner passes from one stage to the next.
-	links [2]shell.Channel
+	links [2]interpreter.Channel
 	// decodedInput exchanges its memory with that of links.
 	decodedInput []byte
 	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/mobula-store/mobula/internal/job/sandbox/filter"
-	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/job/fastpath/filter"
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 )
 
 // A pipeline over a small input runs as a sequence of steps that pass their output on in memory. A step is either a
@@ -20,7 +20,7 @@ func identifyFilter(path string) string {
 	resolved, _ := filepath.EvalSymlinks(path)
 	directory, name := filepath.Split(resolved)
 	if marker := filter.GetMarker(name); marker != "" && (directory == "/usr/bin/" || directory == "/bin/") && name == filepath.Base(path) {
-		if content, _ := os.ReadFile(bypassMonitor(resolved)); bytes.Contains(content, []byte(marker)) {
+		if content, _ := os.ReadFile(resolved); bytes.Contains(content, []byte(marker)) {
 			return name
 		}
 	}
@@ -58,11 +58,11 @@ func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
 	if (e.isInterpreted || len(e.pool.stages) > 0) && !time.Now().Before(e.watchdog.nextCheck) {
 		err = e.enforceLimits()
 	}
-	var input *shell.Channel
+	var input *interpreter.Channel
 	hasRunProcesses := false
 	for step := 0; len(e.processes) < len(stages) && err == nil && !e.needsRerun && e.limitFailure == nil; step++ {
 		remaining, output := stages[len(e.processes):], &e.links[step%2]
-		*output = shell.Channel{Kind: shell.Buffer, Data: output.Data[:0]}
+		*output = interpreter.Channel{Kind: interpreter.Buffer, Data: output.Data[:0]}
 		isFiltered := e.runFilter(remaining[0], input, output)
 		if !isFiltered {
 			err = e.runProcesses(remaining[:e.prepareGroup(remaining)], input, output)
@@ -80,8 +80,8 @@ func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
 }
 
 // runFilter reports whether it has computed the stage. input and output stand for the stages before and after it.
-func (e *execution) runFilter(stage stage, input, output *shell.Channel) bool {
-	if stage.filter == nil || !e.allowsShortcuts() {
+func (e *execution) runFilter(stage stage, input, output *interpreter.Channel) bool {
+	if stage.filter == nil || !e.allowsFastPaths() {
 		return false
 	}
 	channels := stage.channels.Resolve(input, output)
@@ -90,11 +90,11 @@ func (e *execution) runFilter(stage stage, input, output *shell.Channel) bool {
 		source = e.variables.OpenInput()
 	}
 	// grep reads less if its output is /dev/null.
-	if source.Kind != shell.InputFile && source.Kind != shell.Buffer || source.HasUnknownOffset || sink.Kind == shell.NullDevice {
+	if source.Kind != interpreter.InputFile && source.Kind != interpreter.Buffer || source.HasUnknownOffset || sink.Kind == interpreter.NullDevice {
 		return false
 	}
 	call := filter.Call{Input: source.Data[source.Offset:], Name: stage.operand, Output: output.Data}
-	if e.hasDecodedInput && source.Kind == shell.InputFile && source.Offset == 0 {
+	if e.hasDecodedInput && source.Kind == interpreter.InputFile && source.Offset == 0 {
 		call.Decoded = e.decodedInput
 	}
 	ok := stage.filter(&call)
@@ -102,7 +102,7 @@ func (e *execution) runFilter(stage stage, input, output *shell.Channel) bool {
 		e.decodedInput, e.hasDecodedInput = call.Decoded, false
 	}
 	// The command's next reader starts where the program would have left the file's offset.
-	if output.Data = call.Output[:0]; !ok || (call.UnreadSize > 0 || call.MaySeek) && source == channels[0] && source.Kind == shell.InputFile && e.isInterpreted {
+	if output.Data = call.Output[:0]; !ok || (call.UnreadSize > 0 || call.MaySeek) && source == channels[0] && source.Kind == interpreter.InputFile && e.isInterpreted {
 		return false
 	}
 	source.Offset, source.HasUnknownOffset = len(source.Data)-call.UnreadSize, call.UnreadSize > 0
@@ -123,7 +123,7 @@ func (e *execution) prepareGroup(stages []stage) (count int) {
 	isPersistent := true
 	for index := range stages {
 		stage := &stages[index]
-		if index > 0 && isPersistent && stage.filter != nil && stage.channels[0].Kind == shell.AdjacentStage {
+		if index > 0 && isPersistent && stage.filter != nil && stage.channels[0].Kind == interpreter.AdjacentStage {
 			if policy.recordPlainRun(0); policy.isDue() {
 				policy.useCount++
 				e.isSequential, e.isProvisional = true, true

@@ -31,7 +31,7 @@ type spareStock struct {
 // mounts keep the directories and files that their paths named at that time.
 func (m *Manager) describeMountSources() string {
 	description, _ := os.ReadFile("/proc/self/mountinfo")
-	binPaths := append(filepath.SplitList(m.getToolPath()+systemPathValue), listEnvironmentBinPaths(m.config.ToolDirectories...)...)
+	binPaths := filepath.SplitList(systemPathValue)
 	for _, path := range slices.Concat(expandPatterns(systemPatterns), m.config.ToolDirectories, binPaths) {
 		var status unix.Stat_t
 		_ = unix.Stat(path, &status) // An absent path is described by zeros.

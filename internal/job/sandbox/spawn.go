@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // spawnRequest describes one child. The child runs in the runner's memory until its execve,
@@ -42,7 +42,7 @@ type program struct {
 	arguments []string
 	// environment ends in nil.
 	environment []*byte
-	// substitutionCount is the number of its descriptors from shell.FirstSubstitutionDescriptor down.
+	// substitutionCount is the number of its descriptors from interpreter.FirstSubstitutionDescriptor down.
 	substitutionCount int
 }
 
@@ -76,12 +76,12 @@ type spawnOptions struct {
 func spawnProcess(program program, descriptors []int, options spawnOptions) (process, error) {
 	for index, descriptor := range descriptors[3:] {
 		// The child inherits the copy.
-		inherited, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD, shell.FirstSubstitutionDescriptor-index)
+		inherited, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD, interpreter.FirstSubstitutionDescriptor-index)
 		if err != nil {
 			return process{}, err
 		}
 		defer closeAll(inherited)
-		if inherited != shell.FirstSubstitutionDescriptor-index {
+		if inherited != interpreter.FirstSubstitutionDescriptor-index {
 			program.path = "" // The runner itself uses that number, so the stage must fail.
 		}
 	}

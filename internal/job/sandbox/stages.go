@@ -7,8 +7,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/reads"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // maxEventsPerRound bounds the stops and exits that the runner handles before it serves the pipes and the watchdog again.
@@ -31,9 +31,9 @@ func (e *execution) runCommand() error {
 	standard := e.openStandardChannels()
 	// Init changes the working directory's files, so what is found before it must not be cached.
 	if plan := e.planner.current; !e.request.IsInit && !e.planner.needsBash {
-		pipeline := plan.command.ExpandPipeline(e.variables, standard)
+		pipeline := interpreter.ExpandPipeline(plan.command, e.variables, standard)
 		stages := e.planner.planStages(pipeline, e.variables.InputFile)
-		mayInterpret := e.allowsShortcuts() && plan.interpretation.isDue()
+		mayInterpret := e.allowsFastPaths() && plan.interpretation.isDue()
 		if mayInterpret && (stages == nil || slices.ContainsFunc(pipeline, e.runsScript)) && e.planner.programs.isKnown(e.planner.bashPath) {
 			return e.interpretCommand(standard)
 		}
@@ -44,27 +44,27 @@ func (e *execution) runCommand() error {
 	return e.runStages([]stage{e.planner.planBash(standard)}, false)
 }
 
-func (e *execution) openStandardChannels() shell.Channels {
-	standard := shell.Channels{e.variables.OpenInput(), {Kind: shell.TaskStdout}, {Kind: shell.TaskStderr}}
+func (e *execution) openStandardChannels() interpreter.Channels {
+	standard := interpreter.Channels{e.variables.OpenInput(), {Kind: interpreter.TaskStdout}, {Kind: interpreter.TaskStderr}}
 	if e.stdin >= 0 {
-		standard[0] = &shell.Channel{Kind: shell.OpenFile, Descriptor: e.stdin}
+		standard[0] = &interpreter.Channel{Kind: interpreter.OpenFile, Descriptor: e.stdin}
 	} else if e.variables.InputFile == "" {
-		standard[0] = &shell.Channel{Kind: shell.NullDevice}
+		standard[0] = &interpreter.Channel{Kind: interpreter.NullDevice}
 	}
 	return standard
 }
 
-// allowsShortcuts reports whether the task may use filters, the interpreter and persistent processes. Only a task with a small input is cheap to rerun.
-func (e *execution) allowsShortcuts() bool {
+// allowsFastPaths reports whether the task may use filters, the interpreter and persistent processes. Only a task with a small input is cheap to rerun.
+func (e *execution) allowsFastPaths() bool {
 	return e.hasSmallInput && !e.isRerun && e.readObserver == nil
 }
 
 func (e *execution) allowsPersistence(stage stage) bool {
-	return stage.history != nil && e.allowsShortcuts()
+	return stage.history != nil && e.allowsFastPaths()
 }
 
 // runProcesses runs adjacent stages together. input and output stand for the stages before and after them.
-func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) error {
+func (e *execution) runProcesses(stages []stage, input, output *interpreter.Channel) error {
 	if err := e.prepareProcesses(); err != nil {
 		return err
 	}
@@ -81,7 +81,7 @@ func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) e
 			if link, err = newPipe(); err != nil {
 				return err
 			}
-			next = &shell.Channel{Kind: shell.OpenFile, Descriptor: link[1]}
+			next = &interpreter.Channel{Kind: interpreter.OpenFile, Descriptor: link[1]}
 		}
 		descriptors, err := connections.openDescriptors(stage.channels.Resolve(previous, next), stage.substitutions)
 		if err == nil {
@@ -95,7 +95,7 @@ func (e *execution) runProcesses(stages []stage, input, output *shell.Channel) e
 		}
 		if next != output {
 			closeAll(link[1])
-			previous = &shell.Channel{Kind: shell.OpenFile, Descriptor: link[0]}
+			previous = &interpreter.Channel{Kind: interpreter.OpenFile, Descriptor: link[0]}
 		}
 	}
 	if err := e.waitForProcesses(); err != nil {

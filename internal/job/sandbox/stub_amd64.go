@@ -8,7 +8,7 @@ import (
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 )
 
 // A stub is the code that the runner adds to a persistent process. It is the handler of the SIGSYS that replaces exit_group.
@@ -103,7 +103,7 @@ func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*st
 	// All other descriptors are closed, so those that arrive are numbered from 0.
 	reset.callKernel(unix.SYS_RECVMSG, controlDescriptor, s.addMessageHeader(saved), 0)
 	for index := range uint64(saved.layout.substitutionCount) {
-		reset.callKernel(unix.SYS_DUP2, 3+index, shell.FirstSubstitutionDescriptor-index)
+		reset.callKernel(unix.SYS_DUP2, 3+index, interpreter.FirstSubstitutionDescriptor-index)
 		reset.callKernel(unix.SYS_CLOSE, 3+index)
 	}
 	reset.loadRegister(rax, saved.programEntry)

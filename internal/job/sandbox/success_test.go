@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
@@ -150,7 +151,7 @@ func TestDirectExecutionMatchesBash(t *testing.T) {
 		description := fmt.Sprintf("command %q, name %q", task.Command, name)
 		command, err := shell.Parse(task.Command)
 		require.NoError(t, err, description)
-		if command.ExpandPipeline(shell.Variables{InputFile: name, Input: name, Environment: map[string]string{shell.JobIDVariable: "job"}}, shell.Channels{{}, {}, {}}) != nil {
+		if interpreter.ExpandPipeline(command, interpreter.Variables{InputFile: name, Input: name, Environment: map[string]string{shell.JobIDVariable: "job"}}, interpreter.Channels{{}, {}, {}}) != nil {
 			directCount++
 		}
 		stdout, failure := s.runTask(task)

@@ -42,6 +42,7 @@ func (e *execution) startTracing() {
 	e.hasNewProcesses, e.events.records = true, e.events.records[:0]
 	if e.request.Shell == nil {
 		e.checker = shell.NewChecker(e.planner.current.command)
+		e.checker.AllowsDamagedInputs = e.setup.AllowsDamagedInputs
 		e.tracer = trace.NewTracer(e.checker, ptraceKey)
 	}
 	if e.readObserver != nil {

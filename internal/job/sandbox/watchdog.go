@@ -97,7 +97,7 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 	if len(usage.directories) > 1 && usage.residentBytes > w.peakMemoryBytes {
 		w.peakMemoryBytes = max(w.peakMemoryBytes, usage.sumKilobytes("/status", "\nRssAnon:", "\nRssShmem:"))
 	}
-	if usage.threadCount > threadLimit || usage.monitorCount > monitorLimit {
+	if usage.threadCount > threadLimit {
 		failure := newFailure(api.NonZeroExit, "task exceeded its limit of %d processes and threads", threadLimit)
 		failure.ExitCode = shell.SignalStatusBase + int32(unix.SIGKILL)
 		return failure, nil

@@ -4,19 +4,19 @@ import (
 	"fmt"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // runWithoutBash runs a plain pipeline in an image that has no bash, and fails any other task.
 func (e *execution) runWithoutBash() error {
 	message := "the image has no bash, so the command must be one pipeline of programs, with no builtin, pattern or substitution"
-	var pipeline []shell.Stage
+	var pipeline []interpreter.Stage
 	if e.request.Shell != nil {
 		closeAll(e.shellDescriptors...)
 		message = "the image has no bash, which a shell needs"
 	} else {
-		pipeline = e.planner.current.command.ExpandPipeline(e.variables, e.openStandardChannels())
+		pipeline = interpreter.ExpandPipeline(e.planner.current.command, e.variables, e.openStandardChannels())
 	}
 	if stages := e.planner.planStages(pipeline, e.variables.InputFile); stages != nil {
 		if e.request.IsInit {

@@ -41,7 +41,7 @@ func checkPlainCommands(plan *jobpb.Plan) error {
 	}
 	for _, command := range commands {
 		// An interactive shell has the command bash.
-		if parsed, err := shell.Parse(command); err != nil || !parsed.IsPlainPipeline() || command == "bash" {
+		if parsed, err := shell.Parse(command); err != nil || parsed.GetPipeline() == nil || command == "bash" {
 			return rpc.Errorf(rpc.Invalid, "image %s has no bash, so it runs only a plain pipeline of programs, which %.200q is not",
 				formatImage(plan), command)
 		}

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// BenchmarkJudging reports the CPU time of a command under plain bash and with its checks, taken alternately.
-func BenchmarkJudging(b *testing.B) {
+// BenchmarkChecks reports the CPU time of a command under plain bash and with its checks, taken alternately.
+func BenchmarkChecks(b *testing.B) {
 	for name, text := range map[string]string{
 		"builtin": "true", "pipeline": "cat | wc -l; :", "no match": "cat | grep -c X; :", "substitution": "echo $(cat | wc -l)", "loop": "for i in {1..1000}; do x=$i; : $x; done",
 	} {
@@ -26,7 +26,7 @@ func BenchmarkJudging(b *testing.B) {
 				}
 			}
 			b.ReportMetric(float64(cpuTimes[0].Microseconds())/float64(b.N), "plain-µs/op")
-			b.ReportMetric(float64(cpuTimes[1].Microseconds())/float64(b.N), "judged-µs/op")
+			b.ReportMetric(float64(cpuTimes[1].Microseconds())/float64(b.N), "checked-µs/op")
 		})
 	}
 }

@@ -33,6 +33,9 @@ var crashSignals = []unix.Signal{unix.SIGSEGV, unix.SIGBUS, unix.SIGABRT, unix.S
 // Checker decides whether one run of a command has succeeded. It implements trace.Observer.
 // The caller must add all records that have been written before it passes on an event.
 type Checker struct {
+	// AllowsDamagedInputs turns off the rule on decompressors.
+	AllowsDamagedInputs bool
+
 	command *Command
 	// processes are those that have not ended, and jobs the killable ones that have not ended with status 0.
 	processes, jobs map[int]*Process
@@ -67,6 +70,8 @@ type finding struct {
 	// output is that of a stoppedFinding. Its reader may still stop by itself until deadline.
 	output   *trace.Output
 	deadline time.Time
+	// files, if there are any, decide whether a damageFinding holds.
+	files []sourceFile
 }
 
 // NewChecker returns a checker for one run of command.
@@ -99,6 +104,14 @@ func (c *Checker) AddFork(parentPID, pid int) {
 	c.processes[pid] = child
 }
 
+// InspectStart implements trace.Observer.
+func (c *Checker) InspectStart(pid int, starting trace.Process) {
+	if process := c.processes[pid]; process != nil {
+		process.decompressor.close()
+		process.decompressor = newDecompressorCall(starting)
+	}
+}
+
 // InspectFailure implements trace.Observer.
 func (c *Checker) InspectFailure(pid int, exiting trace.Process, status unix.WaitStatus) {
 	process := c.processes[pid]
@@ -106,7 +119,7 @@ func (c *Checker) InspectFailure(pid int, exiting trace.Process, status unix.Wai
 		return
 	}
 	process.name, process.status = exiting.ReadName(), GetStatus(status)
-	if process.status == sigpipeStatus {
+	if process.status == SIGPIPEStatus {
 		c.inspectSIGPIPE(process, exiting, status.Signaled())
 	} else if status.Exited() {
 		c.inspectReader(process, exiting)
@@ -120,6 +133,8 @@ func (c *Checker) AddExit(pid int, status unix.WaitStatus) {
 		return
 	}
 	delete(c.processes, pid)
+	process.decompressor.close()
+	process.decompressor = nil
 	process.setStatus(GetStatus(status))
 	if status.Signaled() && slices.Contains(crashSignals, status.Signal()) {
 		failure := &StageFailure{Program: cmp.Or(process.name, "bash"), StageCount: 1, Status: process.status, HasCrashed: true}
@@ -132,7 +147,10 @@ func (c *Checker) AddExit(pid int, status unix.WaitStatus) {
 }
 
 func (c *Checker) addFinding(found finding) {
-	if len(c.findings) < maxFindings {
+	if found.kind == jobFinding && len(c.findings) < maxFindings {
+		// A stage's own status is reported before what was found within it.
+		c.findings = slices.Insert(c.findings, 0, found)
+	} else if len(c.findings) < maxFindings {
 		c.findings = append(c.findings, found)
 	} else if found.close(); c.failure == nil {
 		c.failure = cmp.Or(found.failure, &StageFailure{Program: found.process.name, StageCount: 1, Status: found.process.status})
@@ -197,7 +215,7 @@ func (c *Checker) AddRecord(record string) {
 			if process.parent != writer || process.jobKind != 0 || len(stages) == 0 {
 				return nil
 			}
-			return stages.newFailure(max(0, len(stages)-1-writer.childCount+process.childNumber), sigpipeStatus, "")
+			return stages.newFailure(max(0, len(stages)-1-writer.childCount+process.childNumber), SIGPIPEStatus, "")
 		})
 	case "disabled":
 		writer.nextGroup = nil
@@ -211,9 +229,6 @@ func (c *Checker) AddRecord(record string) {
 		writer.isCompleted = true
 	case "waited":
 		c.testJobs(writer, index)
-	case "damaged":
-		writer.hasFoundDamage = true
-		c.addFinding(finding{kind: damageFinding, process: writer, failure: &StageFailure{Program: name, StageCount: 1, Status: status, HasDamagedInput: true}})
 	}
 	c.removeAcceptedFindings()
 }
@@ -275,6 +290,9 @@ func (f finding) close() {
 	if f.output != nil {
 		f.output.Close()
 	}
+	for _, source := range f.files {
+		source.file.Close()
+	}
 }
 
 // isAccepted reports whether the command tests or ignores the stage within which the finding's process has run.
@@ -295,12 +313,16 @@ func (c *Checker) Poll() *StageFailure {
 }
 
 // Finish returns why the command has failed, or nil. All its processes have ended, and status is that of bash, or 0 without one.
-func (c *Checker) Finish(status int) *StageFailure {
+// A decompressor's file that has not been decoded by deadline counts as damaged.
+func (c *Checker) Finish(deadline time.Time, status int) *StageFailure {
 	c.removeAcceptedFindings()
 	failure := c.failure
 	for _, found := range c.findings {
+		mayBeDamaged := func(source sourceFile) bool { return source.mayBeDamaged(deadline) }
+		if failure == nil && (len(found.files) == 0 || slices.ContainsFunc(found.files, mayBeDamaged)) {
+			failure = found.failure
+		}
 		found.close()
-		failure = cmp.Or(failure, found.failure)
 	}
 	if failure == nil && status != 0 && status != c.finalStatus {
 		return &StageFailure{Program: "command", StageCount: 1, Status: status}

@@ -142,7 +142,7 @@ func TestGeneratedCommandsMatchBash(t *testing.T) {
 			requireSameAsBash(t, text, truncated)
 			return
 		}
-		_, failure := runJudged(t, text, truncated)
+		_, failure := runChecked(t, text, truncated)
 		require.NotNil(t, failure, text)
 		require.Equal(t, "zcat", failure.Program, text)
 		require.Equal(t, 1, failure.Status, text)
@@ -162,7 +162,7 @@ func TestGeneratedCommandsFailWhereBashStops(t *testing.T) {
 		}
 		text := header + g.generateCommand() + "; echo completed"
 		expected := runBash(t, []string{"bash", "-c", text}, smallInput)
-		if actual, failure := runJudged(t, text, smallInput); failure == nil {
+		if actual, failure := runChecked(t, text, smallInput); failure == nil {
 			require.Contains(t, expected.stdout, "completed", text)
 			require.NotRegexp(t, "No such file|division by 0", expected.stderr, text)
 			require.Equal(t, expected.stdout, actual.stdout, text)

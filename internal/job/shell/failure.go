@@ -14,7 +14,10 @@ import (
 const (
 	// SignalStatusBase plus a signal's number is the status of a process that the signal ended.
 	SignalStatusBase = 128
-	sigpipeStatus    = SignalStatusBase + int(syscall.SIGPIPE)
+	// SIGPIPEStatus passes for any stage but a script.
+	SIGPIPEStatus = SignalStatusBase + int(syscall.SIGPIPE)
+	// CannotExecuteStatus is the lowest of a program for which bash has its own message.
+	CannotExecuteStatus = 126
 )
 
 // searchPrograms exit 1 to report that nothing matched.
@@ -23,10 +26,11 @@ var searchPrograms = strings.Fields(`grep egrep fgrep zgrep zegrep zfgrep bzgrep
 
 // StagePassed checks one stage by its status as bash reports it. _mb_check in prelude.bash states the same rule.
 func StagePassed(program string, status int) bool {
-	return status == 0 || status == sigpipeStatus || status == 1 && isSearchProgram(program)
+	return status == 0 || status == SIGPIPEStatus || status == 1 && IsSearchProgram(program)
 }
 
-func isSearchProgram(program string) bool { return slices.Contains(searchPrograms, path.Base(program)) }
+// IsSearchProgram reports whether program is a grep, which exits 1 if nothing matches.
+func IsSearchProgram(program string) bool { return slices.Contains(searchPrograms, path.Base(program)) }
 
 // GetStatus returns a process's status as bash reports it.
 func GetStatus(status unix.WaitStatus) int {
@@ -42,7 +46,7 @@ type StageFailure struct {
 	Index      int
 	StageCount int
 	Status     int
-	// HasDamagedInput is set for a decompressor or a library whose status a script may have hidden.
+	// HasDamagedInput is set for a decompressor whose status a script may have hidden.
 	HasDamagedInput bool
 	// HasCrashed is set for a process at any depth that one of crashSignals has ended.
 	HasCrashed bool
@@ -66,7 +70,7 @@ func (f StageFailure) String() string {
 // formatRemedy returns how to accept a status that may be no failure, or "".
 func (f StageFailure) formatRemedy() string {
 	switch {
-	case f.Status == sigpipeStatus:
+	case f.Status == SIGPIPEStatus:
 		return "; if that is harmless, write '{ PROGRAM || [ $? = 141 ]; }'"
 	case f.Status == 1 && f.precedesAnd:
 		return "; if that is an answer, write 'if A; then B; fi' for 'A && B'"

@@ -40,7 +40,7 @@ func findFeatures(parsed parsedCommand, importsFunctions bool) features {
 			}
 		case *syntax.Stmt:
 			if found.readsStatuses {
-				stages, _ := flattenPipeline(node)
+				stages, _ := FlattenPipeline(node)
 				found.maxStageCount = max(found.maxStageCount, len(stages))
 			}
 		case *syntax.Lit:
@@ -81,7 +81,7 @@ func (f *features) addCall(words []string) {
 func (p parsedCommand) listLiterals(words []*syntax.Word) []string {
 	literals := make([]string, len(words))
 	for index, word := range words {
-		if text, isLiteral := compileLiteral(p.masked, word); isLiteral {
+		if text, isLiteral := CompileLiteral(p.masked, word); isLiteral {
 			literals[index] = text
 		}
 	}
@@ -91,8 +91,8 @@ func (p parsedCommand) listLiterals(words []*syntax.Word) []string {
 // listBuiltinWords returns the literals of a call of a builtin, without a leading builtin or command. For any other call it returns one "".
 func (p parsedCommand) listBuiltinWords(call *syntax.CallExpr) []string {
 	for index, word := range call.Args {
-		switch name, isLiteral := compileLiteral(p.masked, word); {
-		case !isLiteral || !isBuiltin(name):
+		switch name, isLiteral := CompileLiteral(p.masked, word); {
+		case !isLiteral || !IsBuiltin(name):
 			return []string{""}
 		case name != "builtin" && name != "command":
 			return p.listLiterals(call.Args[index:])

@@ -85,7 +85,7 @@ func runObserved(t *testing.T, arguments []string, input testInput, checker *Che
 	runOnNewThread(func() {
 		if err = command.Start(); err == nil && checker != nil {
 			result.status, err = traceBash(command.Process.Pid, reportPath, checker)
-			result.failure = checker.Finish(result.status)
+			result.failure = checker.Finish(time.Now().Add(time.Minute), result.status)
 		}
 		if waitErr := command.Wait(); errors.Is(waitErr, exec.ErrWaitDelay) {
 			err = waitErr
@@ -162,7 +162,7 @@ func traceBash(pid int, reportPath string, checker *Checker) (exitCode int, err 
 	}
 }
 
-func runJudged(t *testing.T, text string, input testInput) (bashResult, *StageFailure) {
+func runChecked(t *testing.T, text string, input testInput) (bashResult, *StageFailure) {
 	command, err := Parse(text)
 	require.NoError(t, err, text)
 	result := runObserved(t, command.BashArguments(), input, NewChecker(command))
@@ -171,7 +171,7 @@ func runJudged(t *testing.T, text string, input testInput) (bashResult, *StageFa
 
 // requireSameAsBash requires that the command succeeds with the output and status of plain bash.
 func requireSameAsBash(t *testing.T, text string, input testInput) {
-	actual, failure := runJudged(t, text, input)
+	actual, failure := runChecked(t, text, input)
 	expected := runBash(t, []string{"bash", "-c", text}, input)
 	description := fmt.Sprintf("%s input, command:\n%s\nstderr: %s", input.name, text, actual.stderr)
 	require.Nil(t, failure, description)

@@ -30,7 +30,6 @@ func FuzzParse(f *testing.F) {
 		if err != nil {
 			return
 		}
-		command.ExpandPipeline(Variables{}, Channels{{}, {}, {}})
 		if arguments := command.BashArguments(); len(arguments) == 3 && !functionSubstitution.MatchString(text) && checkSyntax(text) == "" {
 			require.Empty(t, checkSyntax(arguments[2]), "%q", text)
 		}

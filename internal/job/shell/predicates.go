@@ -57,7 +57,7 @@ var optionPrefixPattern = regexp.MustCompile(`^"?(-[a-zA-Z]|--[\w-]+=|\w+=)`)
 func (b *scriptBuilder) restoreOptions(literals []string, words []*syntax.Word) []string {
 	restored := slices.Clone(literals)
 	for index, word := range words {
-		if text := getSource(b.source, word); literals[index] == "" && optionPrefixPattern.MatchString(text) {
+		if text := GetSource(b.source, word); literals[index] == "" && optionPrefixPattern.MatchString(text) {
 			restored[index] = strings.TrimPrefix(text, `"`)
 		}
 	}
@@ -99,10 +99,10 @@ func mayFailToStart(stage *syntax.Stmt) bool {
 	return len(findNodes[*syntax.ParamExp](stage))+len(findNodes[*syntax.ArithmExp](stage)) > 0 || slices.ContainsFunc(stage.Redirs, mayRedirectionFail)
 }
 
-// isQuestion reports whether a non-zero status of the statement is an answer, and not the failure of a program.
-func (b *scriptBuilder) isQuestion(statement *syntax.Stmt) bool {
+// isPredicate reports whether a non-zero status of the statement is an answer, and not the failure of a program.
+func (b *scriptBuilder) isPredicate(statement *syntax.Stmt) bool {
 	if binary, ok := statement.Cmd.(*syntax.BinaryCmd); ok {
-		return b.isQuestion(binary.Y) && (binary.Op == syntax.Pipe || binary.Op == syntax.PipeAll || b.isQuestion(binary.X))
+		return b.isPredicate(binary.Y) && (binary.Op == syntax.Pipe || binary.Op == syntax.PipeAll || b.isPredicate(binary.X))
 	}
 	if _, ok := statement.Cmd.(*syntax.ArithmCmd); ok {
 		return true

@@ -30,17 +30,17 @@ _mb_is_checked() { ! _mb_is_off && [[ $BASH_COMMAND == *BASH_COMMAND* || ${_mb_i
 # _mb_fail SITE INDEX STATUS [NAME] reports a stage and ends this shell.
 _mb_fail() { if _mb_is_checked; then _mb_report failed "$@"; _mb_current=0; builtin exit "$3"; fi; };
 
-# _mb_finish STATUS records that this shell has reached its end, so that STATUS has been judged.
+# _mb_finish STATUS records that this shell has reached its end, so that STATUS has been checked.
 _mb_finish() { _mb_current=0; if ((BASHPID == $$)); then _mb_report finished 0 0 "$1"; fi; };
 
 # A pipe without a reader polls as readable.
 _mb_has_no_reader() { [[ -p /dev/stdout ]] && builtin read -t 0 <&1; };
 
-# _mb_judge SITE TESTED KINDS [MARKER WORD...]... "$_" judges the pipeline that just ended. KINDS has one stageKind for
+# _mb_check SITE TESTED KINDS [MARKER WORD...]... "$_" checks the pipeline that just ended. KINDS has one stageKind for
 # each stage, then "." if only the end of this shell follows. The markers refine a stage's kind: _mb_name by the
 # program's name, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
 # _mb_marked takes that bit from the file of addRunMarker. _mb_tested or _mb_discarded comes first if the last stage may be a tested program.
-_mb_judge() {
+_mb_check() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage;
   ((${#_mb_kinds} > 1)) || _mb_last=("$_mb_result");
   _mb_status=$_mb_result; ((_mb_entered)) || _mb_statuses=("${_mb_last[@]}");
@@ -98,7 +98,7 @@ _mb_run() {
   "$@";
 };
 
-# _mb_suspend NAME... "$_" precedes a shell's last pipeline. Unless it calls a function, set -e would skip only its _mb_judge.
+# _mb_suspend NAME... "$_" precedes a shell's last pipeline. Unless it calls a function, set -e would skip only its _mb_check.
 _mb_suspend() {
   local _mb_result=$?;
   [[ -o errexit ]] || return "$_mb_result";

@@ -19,8 +19,10 @@ type Process struct {
 	name string
 	// hasSearchStatus is set if status only passes on that a grep has found no match.
 	hasSearchStatus bool
-	// hasFoundDamage is set for a decompressor whose input is truncated or corrupt.
-	hasFoundDamage bool
+	// decompressor is set while the process runs one.
+	decompressor *decompressorCall
+	// mayHaveFoundDamage is set for a decompressor that has failed on compressed data.
+	mayHaveFoundDamage bool
 	// lastSIGPIPE is that of the last child that has ended with the status of SIGPIPE.
 	lastSIGPIPE *sigpipeExit
 
@@ -62,7 +64,7 @@ func (p *Process) getLastChild() *Process {
 func (p *Process) setStatus(status int) {
 	last := p.getLastChild()
 	relaysSearchStatus := last != nil && last.hasSearchStatus && (status == 1 || status == xargsStatus)
-	p.hasEnded, p.status, p.hasSearchStatus = true, status, relaysSearchStatus || status == 1 && isSearchProgram(p.name)
+	p.hasEnded, p.status, p.hasSearchStatus = true, status, relaysSearchStatus || status == 1 && IsSearchProgram(p.name)
 	if p.recentChildren = nil; last != nil && isLauncher(p.name) {
 		p.recentChildren = []*Process{last}
 	}
@@ -106,10 +108,10 @@ func (p *Process) test(isProgram bool) bool {
 	}
 	p.isTested = true
 	switch program := p.getLaunchedProcess(); {
-	case program.hasFoundDamage, program.hasFailedCheck:
+	case program.mayHaveFoundDamage, program.hasFailedCheck:
 		p.testsInput = true
-	case p.status == timeoutStatus || p.status >= cannotExecuteStatus && p.status <= SignalStatusBase || p.status == sigpipeStatus:
-	case isProgram && !IsDecompressor(program.name) && !isSearchProgram(program.name):
+	case p.status == timeoutStatus || p.status >= CannotExecuteStatus && p.status <= SignalStatusBase || p.status == SIGPIPEStatus:
+	case isProgram && !IsDecompressor(program.name) && !IsSearchProgram(program.name):
 		p.testsInput = !isPlainUtility(program.name)
 	}
 	return p.testsInput
@@ -118,7 +120,7 @@ func (p *Process) test(isProgram bool) bool {
 // reportsFailureOf reports whether the status of the stage p tells of the failure of a descendant. Status 1 of a script may be any predicate's answer.
 func (p *Process) reportsFailureOf(descendant *Process) bool {
 	for ancestor := descendant; ancestor != p; ancestor = ancestor.parent {
-		if isSearchProgram(ancestor.parent.name) {
+		if IsSearchProgram(ancestor.parent.name) {
 			return false
 		}
 	}
@@ -140,7 +142,7 @@ func (p *Process) isWithinStage(matches func(*Process) bool) bool {
 func (p *Process) HasTestedFailure() bool {
 	return p.isWithinStage(func(stage *Process) bool {
 		// A reader that SIGPIPE has ended had no chance to report the damage.
-		return stage.testsInput || stage.isTested && stage.status == sigpipeStatus
+		return stage.testsInput || stage.isTested && stage.status == SIGPIPEStatus
 	})
 }
 

@@ -84,7 +84,7 @@ type scriptBuilder struct {
 	arithmeticDepth int
 	// listedJobDepth counts the background jobs around it that jobs may print. There, an inserted if or case would add lines.
 	listedJobDepth int
-	// pipelinePositions has the index and the stage count of each program that its own subshell judges.
+	// pipelinePositions has the index and the stage count of each program that its own subshell checks.
 	pipelinePositions map[*syntax.Stmt][2]int
 
 	features
@@ -260,7 +260,7 @@ func (b *scriptBuilder) addList(statements []*syntax.Stmt, at position) {
 		case index == len(statements)-1:
 			b.addStatement(statement, at)
 		case at.isInFunction && b.returnsLastStatus(statements[index+1]):
-			// The statement's status is the function's, and is judged once.
+			// The statement's status is the function's, and is checked once.
 			b.addStatement(statement, at.withTested(testedByCaller))
 			return
 		default:
@@ -284,7 +284,7 @@ func (b *scriptBuilder) addStatement(statement *syntax.Stmt, at position) {
 		defer func() { b.listedJobDepth-- }()
 	}
 	start, end := statement.Pos().Offset(), getEndOffset(statement)
-	stages, _ := flattenPipeline(statement)
+	stages, _ := FlattenPipeline(statement)
 	switch {
 	case !b.killsJobs:
 		b.addStageSubshell(start, end, stages, untested, func(inner position) { b.addForeground(statement, inner) })
@@ -306,7 +306,7 @@ func redirectsStdin(statement *syntax.Stmt) bool {
 }
 
 func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
-	stages, _ := flattenPipeline(statement)
+	stages, _ := FlattenPipeline(statement)
 	if statement.Negated || stages[0].Negated {
 		at = at.withTested(alwaysTested)
 		if b.needsErrorTrapGuard(stages...) {
@@ -331,7 +331,7 @@ func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 			left, right := at.withTested(alwaysTested), b.source[command.Y.Pos().Offset():getEndOffset(command.Y)]
 			left.isDiscarded = right == "true" || right == ":"
 			b.addForeground(command.X, left)
-			at.handlesFailure = at.handlesFailure || at.isInFunction && !b.isQuestion(command.X)
+			at.handlesFailure = at.handlesFailure || at.isInFunction && !b.isPredicate(command.X)
 		}
 		b.addForeground(command.Y, at)
 	case *syntax.TimeClause:
@@ -424,7 +424,7 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 	case *syntax.IfClause:
 		for clause := command; clause != nil; clause = clause.Else {
 			b.addList(clause.Cond, condition)
-			at.handlesFailure = at.handlesFailure || at.isInFunction && len(clause.Cond) > 0 && !b.isQuestion(clause.Cond[len(clause.Cond)-1])
+			at.handlesFailure = at.handlesFailure || at.isInFunction && len(clause.Cond) > 0 && !b.isPredicate(clause.Cond[len(clause.Cond)-1])
 			b.addList(clause.Then, at)
 		}
 	case *syntax.WhileClause:
@@ -447,7 +447,7 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 		})
 	case *syntax.DeclClause:
 		// With this argument, the function's changes to the options end with it.
-		if command.Variant.Value == "local" && len(command.Args) == 1 && getSource(b.source, command.Args[0]) == "-" {
+		if command.Variant.Value == "local" && len(command.Args) == 1 && GetSource(b.source, command.Args[0]) == "-" {
 			b.insert(command.End().Offset(), ` _mb_off=("${_mb_off[@]}")`)
 		}
 	case *syntax.CoprocClause:
@@ -515,7 +515,7 @@ func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
 // addFileRead adds the contents of $(<FILE) or <(<FILE). Bash reads the file itself only if nothing else is in the substitution.
 func (b *scriptBuilder) addFileRead(statements []*syntax.Stmt, tested string) {
 	b.addSubshell(statements[0].Pos().Offset(), getEndOffset(statements[0]), tested, func(inner position) {
-		b.addJudged(statements, []stagePlan{{name: "redirection", kind: programStage}}, inner, func() {
+		b.addChecked(statements, []stagePlan{{name: "redirection", kind: programStage}}, inner, func() {
 			b.insert(statements[0].Pos().Offset(), "command -p cat ")
 			b.addSubstitutions(statements[0], inner)
 		})

@@ -146,7 +146,7 @@ func TestFailingCommands(t *testing.T) {
 		{"eval 'false'", "eval exited with status 1"},
 	}, func(t *testing.T, test testCase) {
 		for _, input := range []testInput{truncatedSmallInput, truncatedLargeInput} {
-			result, failure := runJudged(t, test.command, input)
+			result, failure := runChecked(t, test.command, input)
 			require.NotNil(t, failure, "%s\n%s", test.command, result.stderr)
 			require.Contains(t, failure.String(), test.expected, "%s\n%s", test.command, result.stderr)
 		}
@@ -154,7 +154,7 @@ func TestFailingCommands(t *testing.T) {
 }
 
 func TestTraceOmitsThePrelude(t *testing.T) {
-	result, failure := runJudged(t, "set -x; x=$(yes | head -1); grep X /dev/null", smallInput)
+	result, failure := runChecked(t, "set -x; x=$(yes | head -1); grep X /dev/null", smallInput)
 	require.Nil(t, failure)
 	require.Contains(t, result.stderr, "+ x=y")
 	require.NotContains(t, result.stderr, "_mb_")

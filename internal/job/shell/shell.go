@@ -1,10 +1,8 @@
 // Package shell decides how a user's command runs and whether it succeeded.
 //
-// A command behaves as under plain bash, and every pipeline in it is judged by stage (see StagePassed and
-// docs/sandbox.md). Parse yields two equivalent forms: a script for bash, which is the command with calls of
-// prelude.bash inserted, and, if the command is one simple pipeline, stages that can be executed without a shell.
-// Interpret runs some other commands without a shell, if they succeed.
-// Whatever this package cannot reproduce exactly is left to bash.
+// A command behaves as under plain bash, and every pipeline in it is checked by stage (see StagePassed and
+// docs/sandbox.md). Parse yields a script for bash, which is the command with calls of prelude.bash inserted.
+// Where the parser reads the command exactly as bash does, it also yields the syntax, which package fastpath may run.
 //
 // A Checker decides the task's success from the script's records and from its processes, which package trace observes.
 //
@@ -22,8 +20,8 @@ import (
 const (
 	// MaxCommandBytes bounds a command's text. Longer programs belong in an asset.
 	MaxCommandBytes = 64 << 10
-	// maxArgumentBytes is the kernel's limit on one argument of execve (MAX_ARG_STRLEN).
-	maxArgumentBytes = 128<<10 - 1
+	// MaxArgumentBytes is the kernel's limit on one argument of execve (MAX_ARG_STRLEN).
+	MaxArgumentBytes = 128<<10 - 1
 	// maxScriptBytes leaves room for the environment within the limit on all arguments, 2 MiB with an 8 MiB stack.
 	maxScriptBytes = 1536 << 10
 )
@@ -32,10 +30,8 @@ const (
 type Command struct {
 	bashArguments []string
 	sites         []site
-	// script is nil unless the parser reads the command exactly as bash does.
-	script *Script
-	// pipeline is nil unless the command is one pipeline of programs.
-	pipeline []*syntax.Stmt
+	script        *Script
+	pipeline      []*syntax.Stmt
 }
 
 // Validate reports why command cannot run: it is empty, too long or not valid bash.
@@ -92,12 +88,12 @@ func ParseWithEnvironment(command string, environment []string) (*Command, error
 }
 
 func buildBashArguments(script string) []string {
-	if len(script) <= maxArgumentBytes {
+	if len(script) <= MaxArgumentBytes {
 		return []string{"bash", "-c", script}
 	}
 	arguments := []string{"bash", "-c", `IFS=; eval "IFS=$' \t\n'; set --; $*"`, "bash"}
-	for ; script != ""; script = script[min(len(script), maxArgumentBytes):] {
-		arguments = append(arguments, script[:min(len(script), maxArgumentBytes)])
+	for ; script != ""; script = script[min(len(script), MaxArgumentBytes):] {
+		arguments = append(arguments, script[:min(len(script), MaxArgumentBytes)])
 	}
 	return arguments
 }
@@ -105,17 +101,24 @@ func buildBashArguments(script string) []string {
 // BashArguments returns the argument vector that runs the command in bash. The caller must not change it.
 func (c *Command) BashArguments() []string { return c.bashArguments }
 
-// flattenPipeline returns the stages of statement, and whether any are joined by |&.
-func flattenPipeline(statement *syntax.Stmt) (stages []*syntax.Stmt, pipesStderr bool) {
+// GetScript returns nil unless the parser reads the command exactly as bash does.
+func (c *Command) GetScript() *Script { return c.script }
+
+// GetPipeline returns the stages of GetScript if that is one pipeline of programs with literal names, and otherwise nil.
+func (c *Command) GetPipeline() []*syntax.Stmt { return c.pipeline }
+
+// FlattenPipeline returns the stages of statement, and whether any are joined by |&.
+func FlattenPipeline(statement *syntax.Stmt) (stages []*syntax.Stmt, pipesStderr bool) {
 	binary, ok := statement.Cmd.(*syntax.BinaryCmd)
 	if !ok || binary.Op != syntax.Pipe && binary.Op != syntax.PipeAll {
 		return []*syntax.Stmt{statement}, false
 	}
-	left, leftPipesStderr := flattenPipeline(binary.X)
-	right, rightPipesStderr := flattenPipeline(binary.Y)
+	left, leftPipesStderr := FlattenPipeline(binary.X)
+	right, rightPipesStderr := FlattenPipeline(binary.Y)
 	return append(left, right...), binary.Op == syntax.PipeAll || leftPipesStderr || rightPipesStderr
 }
 
-func getSource(source string, node syntax.Node) string {
+// GetSource returns the text of node.
+func GetSource(source string, node syntax.Node) string {
 	return source[node.Pos().Offset():node.End().Offset()]
 }

@@ -90,7 +90,7 @@ func readScript(shell trace.Process) string {
 // hasSIGPIPEOnlyAtEnd reports whether no stage of a script may stop reading, other than those of a pipeline that is its last statement.
 func hasSIGPIPEOnlyAtEnd(text string) bool {
 	script := ParseScript(text)
-	if script == nil || len(script.file.Stmts) == 0 || (parsedCommand{masked: text}).callsBuiltin(script.file, evaluators...) {
+	if script == nil || len(script.File.Stmts) == 0 || (parsedCommand{masked: text}).callsBuiltin(script.File, evaluators...) {
 		return false
 	}
 	getProgram := func(statement *syntax.Stmt) string {
@@ -99,8 +99,8 @@ func hasSIGPIPEOnlyAtEnd(text string) bool {
 		}
 		return ""
 	}
-	lastStages, _ := flattenPipeline(script.file.Stmts[len(script.file.Stmts)-1])
-	for node := range syntax.Preorder(script.file) {
+	lastStages, _ := FlattenPipeline(script.File.Stmts[len(script.File.Stmts)-1])
+	for node := range syntax.Preorder(script.File) {
 		if statement, ok := node.(*syntax.Stmt); ok && statement.Background {
 			return false
 		}

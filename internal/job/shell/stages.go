@@ -10,7 +10,7 @@ import (
 	"mvdan.cc/sh/v3/syntax"
 )
 
-// stageKind tells _mb_judge which statuses pass, besides 0 and that of SIGPIPE.
+// stageKind tells _mb_check which statuses pass, besides 0 and that of SIGPIPE.
 type stageKind byte
 
 const (
@@ -21,7 +21,7 @@ const (
 	checkStage     stageKind = 't'
 	// launchedStage is a grep in a killable job, which passes with status 1 only after _mb_launch.
 	launchedStage stageKind = 'l'
-	// contentsStage passes with any status, because its contents are judged.
+	// contentsStage passes with any status, because its contents are checked.
 	contentsStage stageKind = 'c'
 	// subshellStage passes unless a signal ended it.
 	subshellStage stageKind = 's'
@@ -29,7 +29,7 @@ const (
 	redirectedStage stageKind = 'r'
 )
 
-// stagePlan is how one stage is judged.
+// stagePlan is how one stage is checked.
 type stagePlan struct {
 	name string
 	kind stageKind
@@ -83,7 +83,7 @@ func (b *scriptBuilder) planStage(stage *syntax.Stmt) stagePlan {
 	case *syntax.DeclClause:
 		words := []string{command.Variant.Value}
 		for _, argument := range command.Args {
-			words = append(words, getSource(b.source, argument))
+			words = append(words, GetSource(b.source, argument))
 		}
 		return stagePlan{name: words[0], kind: classifyCall(words, nil)}
 	case *syntax.LetClause:
@@ -105,12 +105,12 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 	if prefix := words[0].Lit(); (prefix == "command" || prefix == "exec" || prefix == "builtin") && len(words) > 1 && !strings.HasPrefix(words[1].Lit(), "-") {
 		words, mayBeFunction = words[1:], false
 	}
-	name, isLiteral := compileLiteral(b.masked, words[0])
-	text := getSource(b.source, words[0])
-	if text == "[" || text != getSource(b.masked, words[0]) {
+	name, isLiteral := CompileLiteral(b.masked, words[0])
+	text := GetSource(b.source, words[0])
+	if text == "[" || text != GetSource(b.masked, words[0]) {
 		name, isLiteral = text, true
 	}
-	isProgram := !isLiteral || !isBuiltin(name)
+	isProgram := !isLiteral || !IsBuiltin(name)
 	plan := stagePlan{name: name, kind: programStage, mayBeImported: mayBeFunction && b.importsFunctions && isProgram, mayFork: isProgram}
 	switch {
 	case !isLiteral:
@@ -135,16 +135,16 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 
 // formatNextName returns the word that names the program if the first expands to nothing, as in $LAUNCHER grep.
 func (b *scriptBuilder) formatNextName(arguments []*syntax.Word) string {
-	if len(arguments) > 0 && plainNamePattern.MatchString(getSource(b.source, arguments[0])) {
-		return getSource(b.source, arguments[0])
+	if len(arguments) > 0 && plainNamePattern.MatchString(GetSource(b.source, arguments[0])) {
+		return GetSource(b.source, arguments[0])
 	}
 	return "''"
 }
 
 // isPure reports whether expanding word again has no side effect, and gives the same result while no variable changes.
 func (b *scriptBuilder) isPure(word *syntax.Word) bool {
-	text := getSource(b.source, word)
-	isPure := text == getSource(b.masked, word) && !strings.Contains(text, "\n") && !strings.Contains(text, "RANDOM")
+	text := GetSource(b.source, word)
+	isPure := text == GetSource(b.masked, word) && !strings.Contains(text, "\n") && !strings.Contains(text, "RANDOM")
 	syntax.Walk(word, func(node syntax.Node) bool {
 		switch node := node.(type) {
 		case nil, *syntax.Word, *syntax.Lit, *syntax.SglQuoted, *syntax.DblQuoted:
@@ -158,7 +158,7 @@ func (b *scriptBuilder) isPure(word *syntax.Word) bool {
 	return isPure
 }
 
-// addPipeline adds a pipeline of several stages. A stage with shell code is a subshell that judges itself.
+// addPipeline adds a pipeline of several stages. A stage with shell code is a subshell that checks itself.
 // So is one that must show that it ran.
 func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 	plans := make([]stagePlan, len(stages))
@@ -177,7 +177,7 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 		}
 		plans[index] = plan
 	}
-	b.addJudged(stages, plans, at, func() {
+	b.addChecked(stages, plans, at, func() {
 		for index, stage := range stages {
 			tested := getTested(index)
 			_, isProgram := b.pipelinePositions[stage]
@@ -205,7 +205,7 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 // addKillableJob adds a background pipeline whose last stage is a program or a subshell, which $! must name if the command
 // signals it. So that stage is left to the Checker. It reports whether the statement is such a pipeline.
 func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
-	stages, _ := flattenPipeline(statement)
+	stages, _ := FlattenPipeline(statement)
 	last := stages[len(stages)-1]
 	plan := b.planStage(last)
 	subshell, isSubshell := last.Cmd.(*syntax.Subshell)
@@ -218,7 +218,7 @@ func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
 	if isSubshell {
 		plan.name, plan.kind = "subshell", subshellStage
 		b.addShellList(subshell.Stmts, b.addKillableShell)
-	} else if call, _ := last.Cmd.(*syntax.CallExpr); plan.kind == searchStage && mayFailToStart(last) && !isBuiltin(call.Args[0].Lit()) {
+	} else if call, _ := last.Cmd.(*syntax.CallExpr); plan.kind == searchStage && mayFailToStart(last) && !IsBuiltin(call.Args[0].Lit()) {
 		plan.kind = launchedStage
 		b.insert(call.Args[0].Pos().Offset(), "_mb_launch ")
 	}
@@ -251,7 +251,7 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 	if inner := b.findSoleProgram(stage); inner != nil {
 		if innerPlan := b.planStage(inner); !innerPlan.mayPassWithStatusOne(at.tested) || !mayFailToStart(inner) {
 			// The assignment has the program's status, so the subshell can execute the program without another fork.
-			b.addJudged([]*syntax.Stmt{stage}, []stagePlan{innerPlan}, at, func() { b.addSubstitutions(inner, at) })
+			b.addChecked([]*syntax.Stmt{stage}, []stagePlan{innerPlan}, at, func() { b.addSubstitutions(inner, at) })
 			return
 		}
 	}
@@ -264,7 +264,7 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 		addContents = func() {
 			b.wrap(start, stage.Cmd.End().Offset(), "{ ", "; "+b.formatUnlessZero("$?", `_mb_mark "$_"`+keepStatus)+"; }", func() { b.addContents(stage, at) })
 		}
-	case plan.requiredBit == runBit && (isBuiltin(plan.name) || plan.nameWord != "" || b.inheritsErrorTrap && b.setsTraps || !at.isFinal && b.hasRedirectionSideEffect(stage)):
+	case plan.requiredBit == runBit && (IsBuiltin(plan.name) || plan.nameWord != "" || b.inheritsErrorTrap && b.setsTraps || !at.isFinal && b.hasRedirectionSideEffect(stage)):
 		// In _mb_run, a builtin would act on that function's arguments, variables, loops and descriptors. An inherited ERR trap would run there too.
 		plan.hasRunMarker = true
 		addContents = func() { b.addRunMarker(stage, at) }
@@ -274,7 +274,7 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 			b.addContents(stage, at)
 		}
 	}
-	b.addJudged([]*syntax.Stmt{stage}, []stagePlan{plan}, at, addContents)
+	b.addChecked([]*syntax.Stmt{stage}, []stagePlan{plan}, at, addContents)
 }
 
 // hasRedirectionSideEffect reports whether it may matter which process expands the stage's redirections.
@@ -285,7 +285,7 @@ func (b *scriptBuilder) hasRedirectionSideEffect(stage *syntax.Stmt) bool {
 		case *syntax.Redirect:
 			return node.N != nil && strings.HasPrefix(node.N.Value, "{")
 		case *syntax.ParamExp:
-			return node.Index != nil || node.Slice != nil || strings.Contains(getSource(b.source, node), "=") ||
+			return node.Index != nil || node.Slice != nil || strings.Contains(GetSource(b.source, node), "=") ||
 				node.Param != nil && (node.Param.Value == "BASHPID" || node.Param.Value == "RANDOM")
 		case *syntax.ArithmExp, *syntax.ProcSubst:
 			return true
@@ -317,7 +317,7 @@ func (b *scriptBuilder) findSoleProgram(stage *syntax.Stmt) *syntax.Stmt {
 	return inner
 }
 
-// addBuiltin adds a call of a builtin that changes the judging or does not return. It reports whether it was one.
+// addBuiltin adds a call of a builtin that changes the checks or does not return. It reports whether it was one.
 func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, plan stagePlan, at position) bool {
 	words, literals := call.Args, b.listBuiltinWords(call)
 	start, end, name := getStartOffset(stage), getEndOffset(stage), words[0].Lit()
@@ -327,8 +327,8 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 		b.insert(words[0].Pos().Offset(), "_mb_")
 		addSubstitutions()
 	}
-	addJudged := func(at position, addContents func()) {
-		b.addJudged([]*syntax.Stmt{stage}, []stagePlan{plan}, at, addContents)
+	addChecked := func(at position, addContents func()) {
+		b.addChecked([]*syntax.Stmt{stage}, []stagePlan{plan}, at, addContents)
 	}
 	// In a trap, a return or an exit without an argument has the status from before the trap.
 	repetition := name
@@ -344,7 +344,7 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 		if !at.handlesFailure {
 			plan.kind = predicateStage
 		}
-		b.wrap(start, end, prefix, suffix+repetition+"; }", func() { addJudged(at.withTested(testedByCaller), rename) })
+		b.wrap(start, end, prefix, suffix+repetition+"; }", func() { addChecked(at.withTested(testedByCaller), rename) })
 	case name == "exit" && b.setsTraps:
 		// Code that the command imports may have replaced the trap of _mb_enter.
 		calls := "_mb_abort $?" + keepStatus
@@ -357,7 +357,7 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 	case name == "exec" && len(words) > 1:
 		plan.mayBeImported, plan.hasRunMarker = false, plan.requiredBit != 0
 		b.wrap(start, end, "{ ", keepStatus+"; _mb_replaced; }", func() {
-			addJudged(at.withTested(`"${_mb_subshell[_mb_current]-0}"`), func() {
+			addChecked(at.withTested(`"${_mb_subshell[_mb_current]-0}"`), func() {
 				if plan.hasRunMarker {
 					addSubstitutions = func() { b.addRunMarker(stage, at) }
 				}
@@ -365,24 +365,24 @@ func (b *scriptBuilder) addBuiltin(stage *syntax.Stmt, call *syntax.CallExpr, pl
 			})
 		})
 	case name == "wait" && b.killsJobs:
-		addJudged(at, func() {
+		addChecked(at, func() {
 			rename()
 			b.insert(words[0].End().Offset(), " "+at.tested+" wait")
 		})
 	case literals[0] == "trap":
 		chain := fmt.Sprintf(`_mb_chain '{ _mb_abort $?%s; } 2>/dev/null; ' "$_"%[1]s`, keepStatus)
 		b.wrap(start, end, "{ ", "; "+b.formatCall(chain)+"; }", func() {
-			addJudged(at, func() {
+			addChecked(at, func() {
 				b.addTrapExits(words[len(words)-len(literals)+1:])
 				addSubstitutions()
 			})
 		})
 	case errexitSign != 0:
-		prefix, suffix := b.formatAssignment(fmt.Sprint("_mb_off=", convertBoolean(errexitSign == '+')))
+		prefix, suffix := b.formatAssignment(map[byte]string{'+': "_mb_off=1", '-': "_mb_off=0"}[errexitSign])
 		if errexitSign == '+' {
 			prefix += b.formatCall(`_mb_disable "$_"`+keepStatus) + "; "
 		}
-		b.wrap(start, end, prefix, suffix, func() { addJudged(at, addSubstitutions) })
+		b.wrap(start, end, prefix, suffix, func() { addChecked(at, addSubstitutions) })
 	default:
 		return false
 	}
@@ -408,7 +408,7 @@ func (b *scriptBuilder) addTrapExits(arguments []*syntax.Word) {
 	if len(arguments) < 2 || len(arguments[0].Parts) != 1 {
 		return
 	}
-	text := getSource(b.source, arguments[0])
+	text := GetSource(b.source, arguments[0])
 	if text[0] != '\'' && (text[0] != '"' || strings.ContainsAny(text, "(`\\")) {
 		return
 	}
@@ -423,8 +423,8 @@ func (b *scriptBuilder) addTrapExits(arguments []*syntax.Word) {
 	}
 }
 
-// addJudged adds the check that follows a pipeline, and what must precede it for that.
-func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at position, addContents func()) {
+// addChecked adds the check that follows a pipeline, and what must precede it for that.
+func (b *scriptBuilder) addChecked(stages []*syntax.Stmt, plans []stagePlan, at position, addContents func()) {
 	start, end, first, last := getStartOffset(stages[0]), getEndOffset(stages[len(stages)-1]), plans[0], plans[len(plans)-1]
 	hasPlan := func(test func(stagePlan) bool) bool { return slices.ContainsFunc(plans, test) }
 	check := pipelineCheck{statuses: "${PIPESTATUS[@]}"}
@@ -437,12 +437,12 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 	}
 	if first.hasRunMarker {
 		assignments = append(assignments, "_mb_marker[0]=BASHPID", "_mb_marker[1]=10#0${EPOCHREALTIME//[^0-9]}")
-		check.statuses += "$((!_mb_called[" + callDepth + "+1]))" // The judge removes the file.
+		check.statuses += "$((!_mb_called[" + callDepth + "+1]))" // The call removes the file.
 	}
 	// The Checker must know of each tested failure of a program, and of each program after set +e.
 	mayBeOff := b.disablesErrexit && hasPlan(func(plan stagePlan) bool { return plan.mayFork })
 	if len(stages) > 1 || first.kind != contentsStage && (at.tested != alwaysTested || first.kind == searchStage || first.mayFork) {
-		check.judge, check.quietJudge = b.formatJudge(stages, plans, at)
+		check.call, check.quietCall = b.formatCheckCall(stages, plans, at)
 	}
 	if mayBeOff {
 		check.statuses += "${_mb_off-}"
@@ -451,11 +451,11 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 		check.statuses += "1"
 	}
 
-	// As a condition, the pipeline is judged before set -e can end the shell. But bash ignores set -e inside a condition.
+	// As a condition, the pipeline is checked before set -e can end the shell. But bash ignores set -e inside a condition.
 	check.isCondition = !hasPlan(func(plan stagePlan) bool { return plan.runsShellCode }) && !slices.ContainsFunc(stages, b.hasErrexitInSubstitution)
 	var prefix, suffix string
 	if check.isCondition && hasPlan(func(plan stagePlan) bool { return plan.mayBeImported }) {
-		if check.isCondition = false; at.isFinal && check.judge != "" && !strings.Contains(b.source[start:end], "PIPESTATUS") {
+		if check.isCondition = false; at.isFinal && check.call != "" && !strings.Contains(b.source[start:end], "PIPESTATUS") {
 			prefix, suffix = "{ "+b.formatCall("_mb_suspend "+b.formatProgramNames(stages)+`"$_"`+keepStatus)+"; ", "; }"
 			check.statuses += "${_mb_suspended-}"
 		}
@@ -469,11 +469,11 @@ func (b *scriptBuilder) addJudged(stages []*syntax.Stmt, plans []stagePlan, at p
 	b.wrap(start, end, prefix, suffix, func() { b.addCheck(stages, check, addContents) })
 }
 
-// pipelineCheck is the text with which addCheck judges a pipeline.
+// pipelineCheck is the text with which addCheck checks a pipeline.
 type pipelineCheck struct {
-	// judge and quietJudge are from formatJudge, or empty if every status passes.
-	judge, quietJudge string
-	// statuses expands to zeros if the judge can be skipped.
+	// call and quietCall are from formatCheckCall, or empty if every status passes.
+	call, quietCall string
+	// statuses expands to zeros if the check can be skipped.
 	statuses    string
 	isCondition bool
 }
@@ -485,19 +485,19 @@ func (b *scriptBuilder) addCheck(stages []*syntax.Stmt, check pipelineCheck, add
 	if len(stages) == 1 {
 		check.statuses = strings.Replace(check.statuses, "${PIPESTATUS[@]}", "$?", 1)
 	}
-	unlessAllZero := b.formatUnlessZero(check.statuses, check.quietJudge)
+	unlessAllZero := b.formatUnlessZero(check.statuses, check.quietCall)
 	switch isCondition := check.isCondition && prefix == ""; {
-	case check.judge == "" && prefix != "" && len(stages[0].Redirs) > 0:
+	case check.call == "" && prefix != "" && len(stages[0].Redirs) > 0:
 		// Bash prints the here-document's body at the next operator.
 		b.wrap(start, end, prefix, keepStatus+suffix, addContents)
-	case check.judge == "":
+	case check.call == "":
 		addContents()
 	case isCondition && hasOneStatus:
-		b.wrap(start, end, "{ ", "||"+check.judge+"; }", addContents)
+		b.wrap(start, end, "{ ", "||"+check.call+"; }", addContents)
 	case isCondition && b.listedJobDepth > 0:
-		b.wrap(start, end, "{ ", "&&"+check.judge+"||"+check.judge+"; }", addContents)
+		b.wrap(start, end, "{ ", "&&"+check.call+"||"+check.call+"; }", addContents)
 	case isCondition:
-		b.wrap(start, end, "if ", "; then "+unlessAllZero+"; else "+check.judge+"; fi", addContents)
+		b.wrap(start, end, "if ", "; then "+unlessAllZero+"; else "+check.call+"; fi", addContents)
 	default:
 		b.wrap(start, end, "{ "+prefix, suffix+"; "+unlessAllZero+"; }", addContents)
 	}
@@ -509,7 +509,7 @@ func (b *scriptBuilder) hasErrexitInSubstitution(stage *syntax.Stmt) bool {
 		if len(statements) != 1 {
 			return len(statements) > 1
 		}
-		stages, _ := flattenPipeline(statements[0])
+		stages, _ := FlattenPipeline(statements[0])
 		return slices.ContainsFunc(stages, func(stage *syntax.Stmt) bool {
 			plan := b.planStage(stage)
 			return plan.runsShellCode || plan.mayBeImported || b.hasErrexitInSubstitution(stage)
@@ -529,7 +529,7 @@ func (b *scriptBuilder) formatProgramNames(stages []*syntax.Stmt) (names string)
 		}
 		if call, ok := stage.Cmd.(*syntax.CallExpr); ok && len(call.Args) > 0 {
 			if b.isPure(call.Args[0]) {
-				names += getSource(b.source, call.Args[0]) + " "
+				names += GetSource(b.source, call.Args[0]) + " "
 			} else {
 				names += "_mb_suspend " // It may be a function, as this is.
 			}
@@ -538,8 +538,8 @@ func (b *scriptBuilder) formatProgramNames(stages []*syntax.Stmt) (names string)
 	return names
 }
 
-// formatJudge returns the call of _mb_judge, and a form of it that triggers neither set -e nor an ERR trap.
-func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at position) (judge, quietJudge string) {
+// formatCheckCall returns the call of _mb_check, and a form of it that triggers neither set -e nor an ERR trap.
+func (b *scriptBuilder) formatCheckCall(stages []*syntax.Stmt, plans []stagePlan, at position) (call, quietCall string) {
 	var kinds, markers string
 	var entry site
 	for index, plan := range plans {
@@ -565,13 +565,13 @@ func (b *scriptBuilder) formatJudge(stages []*syntax.Stmt, plans []stagePlan, at
 	if at.isFinal {
 		kinds += "."
 	}
-	judge = fmt.Sprintf(`_mb_judge %d %s %s%s "$_"`, b.addSite(entry...), at.tested, kinds, markers)
+	call = fmt.Sprintf(`_mb_check %d %s %s%s "$_"`, b.addSite(entry...), at.tested, kinds, markers)
 	if b.readsStatuses && len(stages) > 1 {
-		judge = "{ " + judge + keepStatus + "; " + formatStatusRestore(len(stages))
-		return b.formatCall(judge + "; }"), judge + keepStatus + "; }"
+		call = "{ " + call + keepStatus + "; " + formatStatusRestore(len(stages))
+		return b.formatCall(call + "; }"), call + keepStatus + "; }"
 	}
 	if b.maxStageCount > 1 && plans[0].kind == redirectedStage && !b.isTooLarge() {
-		return b.formatCall(judge), judge + keepStatus + "; " + b.formatAnyStatusRestore()
+		return b.formatCall(call), call + keepStatus + "; " + b.formatAnyStatusRestore()
 	}
-	return b.formatCall(judge), judge + keepStatus
+	return b.formatCall(call), call + keepStatus
 }

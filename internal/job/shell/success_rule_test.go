@@ -18,7 +18,7 @@ func runRuleCases(t *testing.T, cases []ruleCase) {
 			requireSameAsBash(t, test.command, truncatedSmallInput)
 			return
 		}
-		result, failure := runJudged(t, test.command, truncatedSmallInput)
+		result, failure := runChecked(t, test.command, truncatedSmallInput)
 		require.NotNil(t, failure, "%s\n%s", test.command, result.stderr)
 		require.Contains(t, failure.String(), test.expectedFailure, "%s\n%s", test.command, result.stderr)
 	})
@@ -45,7 +45,7 @@ func TestAndListTestsOnlyPredicates(t *testing.T) {
 	})
 }
 
-func TestPipefailAndTestsExcuseNoReadError(t *testing.T) {
+func TestPipefailAndTestsHideNoReadError(t *testing.T) {
 	runRuleCases(t, []ruleCase{
 		{"set -euo pipefail; zcat | grep -c X || true", "zcat (stage 1 of 2)"},
 		{"set -euo pipefail; n=$(zcat | grep -c X || true)", "zcat (stage 1 of 2)"},
@@ -96,7 +96,7 @@ func TestExpansionErrorFailsOnAnyLine(t *testing.T) {
 	})
 }
 
-func TestJobsOfACommandWithKillAreJudged(t *testing.T) {
+func TestJobsOfACommandWithKillAreChecked(t *testing.T) {
 	const cleanup = "trap 'kill $(jobs -p) 2>/dev/null || true' EXIT; "
 	runRuleCases(t, []ruleCase{
 		{cleanup + "zcat $F >f & true & wait -n; wait", "zcat exited"},
@@ -273,7 +273,7 @@ func TestKnownBugTrapsSeeTheChecks(t *testing.T) {
 	} {
 		var violation error
 		expected := runBash(t, []string{"bash", "-c", text}, smallInput)
-		if actual, failure := runJudged(t, text, smallInput); failure == nil && actual.stdout != expected.stdout {
+		if actual, failure := runChecked(t, text, smallInput); failure == nil && actual.stdout != expected.stdout {
 			violation = fmt.Errorf("%s printed %q, and %q in plain bash", text, actual.stdout, expected.stdout)
 		}
 		testenv.ExpectBug(t, "N186", violation)
@@ -307,7 +307,7 @@ func TestBinaryPassesWithSIGPIPEFromAFIFO(t *testing.T) {
 func TestKnownBugScriptFailsWithSIGPIPEFromAFIFO(t *testing.T) {
 	t.Parallel()
 	var violation error
-	if _, failure := runJudged(t, "mkfifo p; head -1 p & sh -c 'yes >p'; wait", smallInput); failure != nil && failure.Status == sigpipeStatus {
+	if _, failure := runChecked(t, "mkfifo p; head -1 p & sh -c 'yes >p'; wait", smallInput); failure != nil && failure.Status == SIGPIPEStatus {
 		violation = fmt.Errorf("a complete script failed: %s", failure)
 	}
 	testenv.ExpectBug(t, "N172", violation)
@@ -323,7 +323,7 @@ func TestNegatedJobHasTheStatusOfBash(t *testing.T) {
 	runRuleCases(t, cases)
 }
 
-func TestRepairedSyntaxIsJudged(t *testing.T) {
+func TestRepairedSyntaxIsChecked(t *testing.T) {
 	runRuleCases(t, []ruleCase{
 		{"time -- cat absent | wc -l", "cat (stage 1 of 2) exited with status 1"},
 		{"time -p -- { cat absent; echo a; }", "cat exited with status 1"},

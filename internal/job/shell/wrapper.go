@@ -41,7 +41,7 @@ func ParseWrapper(script string) *Wrapper {
 		case *syntax.CaseClause:
 			ok = wrapper.addCase(script, command)
 		case *syntax.CallExpr:
-			ok = inertAssignmentPattern.MatchString(getSource(script, command)) ||
+			ok = inertAssignmentPattern.MatchString(GetSource(script, command)) ||
 				index == len(file.Stmts)-1 && wrapper.setPrefix(script, command)
 		}
 		if !ok {
@@ -57,23 +57,23 @@ func ParseWrapper(script string) *Wrapper {
 func (w *Wrapper) addCase(script string, clause *syntax.CaseClause) bool {
 	for _, item := range clause.Items {
 		for _, pattern := range item.Patterns {
-			literal, ok := compileLiteral(script, pattern)
+			literal, ok := CompileLiteral(script, pattern)
 			if !ok || literal == "" {
 				return false
 			}
 			w.interceptedArguments = append(w.interceptedArguments, literal)
 		}
 	}
-	return getSource(script, clause.Word) == "$1"
+	return GetSource(script, clause.Word) == "$1"
 }
 
 func (w *Wrapper) setPrefix(script string, call *syntax.CallExpr) bool {
 	last := len(call.Args) - 1
-	if len(call.Assigns) > 0 || last < 2 || call.Args[0].Lit() != "exec" || getSource(script, call.Args[last]) != `"$@"` {
+	if len(call.Assigns) > 0 || last < 2 || call.Args[0].Lit() != "exec" || GetSource(script, call.Args[last]) != `"$@"` {
 		return false
 	}
 	for _, argument := range call.Args[1:last] {
-		literal, ok := compileLiteral(script, argument)
+		literal, ok := CompileLiteral(script, argument)
 		if !ok {
 			return false
 		}

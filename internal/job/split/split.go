@@ -19,7 +19,7 @@ import (
 	"github.com/klauspost/compress/flate"
 	"github.com/klauspost/compress/gzip"
 
-	"github.com/mobula-store/mobula/internal/job/sandbox/gunzip"
+	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Process is a tracee that is stopped at its exit. What cannot be read of it is empty.
+// Process is a tracee that is stopped at its start or its exit. What cannot be read of it is empty.
 type Process struct {
 	// The group's leader may have ended before the stopped thread, and then has only its name left.
 	leaderDirectory, threadDirectory string

@@ -1,6 +1,6 @@
 // Package trace observes the creation and the end of a process's descendants at any depth, with ptrace.
 //
-// A tracee stops at a fork, at a signal and at its exit, and at a system call only if a seccomp filter says so.
+// A tracee stops at a fork, at an execve, at a signal and at its exit, and at a system call only if a seccomp filter says so.
 // Each signal is passed on unchanged,
 // so a program that handles SIGSEGV itself, as a JVM does, is unaffected. See journal/process-tracing.md.
 package trace
@@ -15,12 +15,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const processOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE | unix.PTRACE_O_TRACEEXIT
+const processOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE |
+	unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACEEXIT
 
 // Observer receives the events of processes, not of threads. The process cannot continue until a method returns.
 type Observer interface {
 	// AddFork precedes all other events of pid.
 	AddFork(parentPID, pid int)
+	// InspectStart is called when the process has loaded a program, and has not run any of it.
+	InspectStart(pid int, process Process)
 	// InspectFailure is called while a process that is about to end with a non-zero status still has its descriptors.
 	// It is called at most once for a process, and may be skipped after SIGKILL.
 	InspectFailure(pid int, process Process, status unix.WaitStatus)
@@ -68,7 +71,7 @@ func NewTracer(observer Observer, key uint64) *Tracer {
 func (t *Tracer) Attach(pid int) error {
 	options := uintptr(processOptions)
 	if t.Syscalls != nil {
-		options |= unix.PTRACE_O_TRACESECCOMP | unix.PTRACE_O_TRACEEXEC
+		options |= unix.PTRACE_O_TRACESECCOMP
 	}
 	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(pid), 0, options, uintptr(t.key), 0); errno != 0 {
 		return fmt.Errorf("trace process %d: %w", pid, errno)
@@ -117,7 +120,14 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 	case unix.PTRACE_EVENT_SECCOMP:
 		t.handleSyscall(pid, threadID)
 	case unix.PTRACE_EVENT_EXEC:
-		t.Syscalls.InspectExec(pid)
+		// A thread that calls execve takes the ID of its leader.
+		if formerID := t.getEventMessage(threadID); formerID != threadID {
+			delete(t.threads, formerID)
+		}
+		t.threads[threadID].isInspected = false
+		if t.observer.InspectStart(pid, newProcess(pid, threadID)); t.Syscalls != nil {
+			t.Syscalls.InspectExec(pid)
+		}
 	case unix.PTRACE_EVENT_EXIT:
 		if t.Syscalls != nil {
 			t.Syscalls.InspectExit(pid, threadID)

@@ -1,4 +1,6 @@
-package shell
+// Package interpreter runs a command without bash, for as long as it can reproduce bash exactly and nothing fails.
+// It does no I/O: a Host runs the programs and holds the files.
+package interpreter
 
 import (
 	"io/fs"
@@ -7,6 +9,8 @@ import (
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // No watchdog sees the interpreter, so it leaves to bash whatever could take much time or memory.
@@ -25,7 +29,7 @@ type Host interface {
 	// RunPipeline runs stages to their end. With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
 	RunPipeline(stages []Stage, isStrict bool) (statuses []int, ok bool)
 	// FindScript returns the bash script that arguments run and its own arguments, from $0 on, or nil.
-	FindScript(arguments []string) (*Script, []string)
+	FindScript(arguments []string) (*shell.Script, []string)
 	// OpenFile opens a regular file with the flags of os.OpenFile. CloseFile closes it.
 	OpenFile(path string, flags int) (*Channel, bool)
 	CloseFile(*Channel)
@@ -36,71 +40,17 @@ type Host interface {
 	Write(*Channel, []byte) bool
 }
 
-// Script is a text and exactly the syntax that bash finds in it.
-type Script struct {
-	source string
-	file   *syntax.File
-}
-
-// ParseScript returns nil if bash may read the text of a script file differently.
-func ParseScript(source string) *Script {
-	parsed, err := parseCommand(source)
-	if err != nil || parsed.source != source || strings.ContainsRune(source, 0) || strings.HasPrefix(source, "\uFEFF") || strings.HasSuffix(source, `\`) {
-		return nil
-	}
-	return newScript(parsed)
-}
-
-// newScript returns nil if the text needed a repair, or if bash may reject it.
-func newScript(parsed parsedCommand) *Script {
-	if parsed.masked != parsed.source {
-		return nil
-	}
-	for node := range syntax.Preorder(parsed.file) {
-		if mayFailInBash(node) || hasNestedHereDocument(node, parsed.source) {
-			return nil
-		}
-	}
-	return &Script{parsed.source, parsed.file}
-}
-
-// hasNestedHereDocument reports whether node is a substitution that may have a here-document. There, bash can end one at a line that only starts with its delimiter.
-func hasNestedHereDocument(node syntax.Node, source string) bool {
-	switch node.(type) {
-	case *syntax.CmdSubst, *syntax.ProcSubst:
-		return strings.Contains(strings.ReplaceAll(getSource(source, node), "<<<", ""), "<<")
-	}
-	return false
-}
-
-// mayFailInBash reports whether node may be a syntax error for bash with its default options, although the parser accepts it.
-func mayFailInBash(node syntax.Node) bool {
-	switch node := node.(type) {
-	case *syntax.ExtGlob:
-		return true
-	case *syntax.TestClause:
-		// Bash accepts a newline only at some positions, and exits 0 after that error, so an earlier success proves nothing.
-		return node.Pos().Line() != node.End().Line()
-	case *syntax.CallExpr:
-		return len(node.Args) > 0 && node.Args[0].Lit() == "in"
-	case *syntax.FuncDecl:
-		_, isBlock := node.Body.Cmd.(*syntax.Block)
-		_, isSubshell := node.Body.Cmd.(*syntax.Subshell)
-		return node.Body.Negated || !isBlock && !isSubshell
-	}
-	return false
-}
-
 // Interpret runs a command without bash, for as long as it uses only what docs/sandbox.md lists and nothing fails. If it returns true, the task has
 // succeeded with bash's output. Otherwise the caller must undo what has run, and run bash, so nothing here handles or reports an error.
-func (c *Command) Interpret(variables Variables, standard Channels, host Host, memoryLimitBytes int64) bool {
-	if c.script == nil {
+func Interpret(command *shell.Command, variables Variables, standard Channels, host Host, memoryLimitBytes int64) bool {
+	script := command.GetScript()
+	if script == nil {
 		return false
 	}
-	i := newInterpreter(c.script, variables, standard, host)
+	i := newInterpreter(script, variables, standard, host)
 	i.remainingWork = int(min(maxWork, memoryLimitBytes/memoryPerWork))
 	i.requireCLocale()
-	i.runList(c.script.file.Stmts, false)
+	i.runList(script.File.Stmts, false)
 	return !i.needsBash
 }
 
@@ -129,10 +79,10 @@ const (
 // interpreter is one shell process.
 type interpreter struct {
 	*interpretation
-	script   *Script
+	script   *shell.Script
 	channels Channels
-	// isJudged is false in a script file, which follows its own rules.
-	isJudged   bool
+	// isChecked is false in a script file, which follows its own rules.
+	isChecked  bool
 	shellLevel int
 	// maySkipFork is set where bash may execute a last program without a fork, which lowers its SHLVL: in bash -c, a subshell or a substitution.
 	// hasUnknownLevel is set in a script that may have been started so.
@@ -162,9 +112,9 @@ type functionCall struct {
 	isTested bool
 }
 
-func newInterpreter(script *Script, task Variables, standard Channels, host Host) *interpreter {
+func newInterpreter(script *shell.Script, task Variables, standard Channels, host Host) *interpreter {
 	return &interpreter{
-		interpretation: &interpretation{host: host, task: task, remainingWork: maxWork}, script: script, channels: standard, isJudged: true, shellLevel: 1, arguments: []string{"bash"},
+		interpretation: &interpretation{host: host, task: task, remainingWork: maxWork}, script: script, channels: standard, isChecked: true, shellLevel: 1, arguments: []string{"bash"},
 	}
 }
 
@@ -182,7 +132,9 @@ func (i *interpretation) addWork(amount int) bool {
 // requireCLocale precedes whatever takes a byte for a character.
 func (i *interpretation) requireCLocale() { i.require(i.task.Environment["LC_ALL"] == "C") }
 
-func (i *interpreter) getSource(node syntax.Node) string { return getSource(i.script.source, node) }
+func (i *interpreter) getSource(node syntax.Node) string {
+	return shell.GetSource(i.script.Source, node)
+}
 
 func (i *interpreter) newSubshell() *interpreter {
 	child := *i
@@ -217,7 +169,7 @@ func (i *interpreter) checkStage(status int, isTested bool) int {
 
 // checkPredicate is checkStage for a status that is an answer.
 func (i *interpreter) checkPredicate(status int, isTested bool) int {
-	i.require(status == 0 || isTested || !i.isJudged)
+	i.require(status == 0 || isTested || !i.isChecked)
 	return i.checkStatus(status, isTested)
 }
 
@@ -232,7 +184,7 @@ func (i *interpreter) runStatement(statement *syntax.Stmt, isTested bool) (statu
 		case binary != nil && (binary.Op == syntax.AndStmt || binary.Op == syntax.OrStmt):
 			failureCount := i.failureCount
 			status = i.runStatement(binary.X, true)
-			i.require(status == 0 || isTested || !i.isJudged || binary.Op == syntax.OrStmt || i.failureCount == failureCount)
+			i.require(status == 0 || isTested || !i.isChecked || binary.Op == syntax.OrStmt || i.failureCount == failureCount)
 			if i.canContinue() && (status == 0) == (binary.Op == syntax.AndStmt) {
 				status = i.runStatement(binary.Y, isTested)
 			}
@@ -272,7 +224,7 @@ func (i *interpreter) runCompound(command syntax.Command, isTested bool) int {
 	case *syntax.ForClause:
 		return i.runFor(command)
 	case *syntax.FuncDecl:
-		if i.require(command.Name != nil && syntax.ValidName(command.Name.Value) && !isBuiltin(command.Name.Value) && !strings.HasPrefix(command.Name.Value, "_mb_")) {
+		if i.require(command.Name != nil && syntax.ValidName(command.Name.Value) && !shell.IsBuiltin(command.Name.Value) && !strings.HasPrefix(command.Name.Value, "_mb_")) {
 			i.functions = setEntry(i.functions, command.Name.Value, command.Body)
 		}
 	case *syntax.DeclClause:
@@ -360,11 +312,11 @@ func (i *interpreter) callFunction(body *syntax.Stmt, arguments []string, isTest
 }
 
 // runScript returns the status of a new bash that runs script.
-func (i *interpreter) runScript(script *Script, arguments []string, isInline, hasUnknownLevel bool) int {
+func (i *interpreter) runScript(script *shell.Script, arguments []string, isInline, hasUnknownLevel bool) int {
 	child := &interpreter{
 		interpretation: i.interpretation, script: script, channels: i.channels, shellLevel: i.shellLevel + 1, arguments: arguments,
 		variables: maps.Clone(i.variables), holdsSubstitution: i.holdsSubstitution, maySkipFork: isInline, hasUnknownLevel: hasUnknownLevel,
 	}
 	maps.DeleteFunc(child.variables, func(_ string, value variable) bool { return !value.isExported })
-	return child.runList(script.file.Stmts, false)
+	return child.runList(script.File.Stmts, false)
 }

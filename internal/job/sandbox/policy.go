@@ -8,34 +8,34 @@ import (
 )
 
 const (
-	// A shortcut is tried after a run without it that took less than maxShortRunCPUTime.
+	// A fast path is tried after a run without it that took less than maxShortRunCPUTime.
 	maxShortRunCPUTime = 100 * time.Millisecond
-	// Each failure within minShortcutUseCount uses multiplies the number of such runs by shortcutBackoffFactor.
-	minShortcutUseCount   = 16
-	shortcutBackoffFactor = 8
+	// Each failure within minFastPathUseCount uses multiplies the number of such runs by fastPathBackoffFactor.
+	minFastPathUseCount   = 16
+	fastPathBackoffFactor = 8
 )
 
-// shortcutPolicy decides when to try a persistent process or the interpreter. Either may fail, which costs a rerun.
-type shortcutPolicy struct {
+// fastPathPolicy decides when to try a persistent process or the interpreter. Either may fail, which costs a rerun.
+type fastPathPolicy struct {
 	// Both counts start again at each failure.
 	shortRunCount, useCount int
 	backoff                 int
 }
 
-func (p *shortcutPolicy) isDue() bool { return p.shortRunCount > p.backoff }
+func (p *fastPathPolicy) isDue() bool { return p.shortRunCount > p.backoff }
 
-func (p *shortcutPolicy) recordPlainRun(cpuTime time.Duration) {
+func (p *fastPathPolicy) recordPlainRun(cpuTime time.Duration) {
 	if cpuTime < maxShortRunCPUTime {
 		p.shortRunCount++
 	}
 }
 
-func (p *shortcutPolicy) backOff() {
-	backoff := shortcutBackoffFactor * max(p.backoff, 1)
-	if p.useCount >= minShortcutUseCount {
+func (p *fastPathPolicy) backOff() {
+	backoff := fastPathBackoffFactor * max(p.backoff, 1)
+	if p.useCount >= minFastPathUseCount {
 		backoff = 0
 	}
-	*p = shortcutPolicy{backoff: backoff}
+	*p = fastPathPolicy{backoff: backoff}
 }
 
 // taskDirectories hold or lead to the files of a job or a task.

@@ -1,4 +1,4 @@
-package shell
+package interpreter
 
 import (
 	"bytes"
@@ -6,15 +6,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
-
-// builtins are bash's builtins, which differ from the programs of the same name.
-var builtins = newSet(`. : [ alias bg bind break builtin caller cd command compgen complete compopt
-	continue declare dirs disown echo enable eval exec exit export false fc fg getopts hash help history jobs
-	kill let local logout mapfile popd printf pushd pwd read readarray readonly return set shift shopt source
-	suspend test times trap true type typeset ulimit umask unalias unset wait`)
-
-func isBuiltin(name string) bool { return builtins[name] }
 
 // runBuiltin computes the commonest forms of the commonest builtins.
 func (i *interpreter) runBuiltin(stage Stage, isTested bool) (status int) {
@@ -50,7 +44,7 @@ func (i *interpreter) runBuiltin(stage Stage, isTested bool) (status int) {
 	case "return":
 		status, isTested, i.jump = i.getJumpStatus(arguments), i.require(i.call != nil) && i.call.isTested, returnJump
 	case "exit":
-		status, isTested, i.jump = i.getJumpStatus(arguments), !i.isJudged, exitJump
+		status, isTested, i.jump = i.getJumpStatus(arguments), !i.isChecked, exitJump
 	default:
 		i.require(false)
 	}
@@ -65,7 +59,7 @@ func (i *interpreter) getJumpStatus(arguments []string) int {
 		return i.getLastStatus()
 	}
 	status := i.parseNumber(arguments[0])
-	i.require(len(arguments) == 1 && 0 <= status && status < cannotExecuteStatus)
+	i.require(len(arguments) == 1 && 0 <= status && status < shell.CannotExecuteStatus)
 	return int(status)
 }
 
@@ -94,21 +88,6 @@ func (i *interpreter) printText(text string) {
 	}
 }
 
-// replaceEscapes accepts text whose only escapes are \n, \r, \t and \\.
-func replaceEscapes(text string) (result string, ok bool) {
-	for {
-		plain, rest, hasEscape := strings.Cut(text, `\`)
-		if !hasEscape {
-			return result + plain, true
-		}
-		index := strings.Index(`nrt\`, rest[:min(1, len(rest))])
-		if rest == "" || index < 0 || len(result) > minPipeBytes {
-			return "", false
-		}
-		result, text = result+plain+"\n\r\t\\"[index:index+1], rest[1:]
-	}
-}
-
 func (i *interpreter) formatEcho(arguments []string) string {
 	var option string
 	if len(arguments) > 0 && slices.Contains([]string{"-n", "-e", "-ne", "-en"}, arguments[0]) {
@@ -118,7 +97,7 @@ func (i *interpreter) formatEcho(arguments []string) string {
 	text := strings.Join(arguments, " ")
 	if strings.Contains(option, "e") {
 		var ok bool
-		text, ok = replaceEscapes(text)
+		text, ok = shell.ReplaceEscapes(text)
 		i.require(ok && !slices.ContainsFunc(arguments, func(argument string) bool { return strings.HasSuffix(argument, `\`) }))
 	}
 	if strings.Contains(option, "n") {
@@ -134,7 +113,7 @@ func (i *interpreter) formatPrintf(arguments []string) string {
 	if !i.require(len(arguments) > 0 && !strings.HasPrefix(arguments[0], "-")) {
 		return ""
 	}
-	format, ok := replaceEscapes(arguments[0])
+	format, ok := shell.ReplaceEscapes(arguments[0])
 	var text strings.Builder
 	// The format is used again while arguments are left.
 	for rest, values, usedCount := format, arguments[1:], 0; i.require(ok) && i.addWork(len(rest)); {

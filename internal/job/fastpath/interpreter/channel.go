@@ -1,4 +1,4 @@
-package shell
+package interpreter
 
 // minPipeBytes is what a pipe is sure to take without a reader, however the writes are cut.
 const minPipeBytes = 32 << 10

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/mobula-store/mobula/internal/job/sandbox/gunzip"
+	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
 // maxCompressedBytes is the size of gzip's input buffer, so that the program reads all of an accepted input at once.

@@ -1,18 +1,12 @@
-package shell
+package interpreter
 
 import (
 	"slices"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
-)
 
-// The variables that describe a task.
-const (
-	InputFileVariable      = "MOBULA_INPUT_FILE"
-	InputVariable          = "MOBULA_INPUT"
-	InputDirectoryVariable = "MOBULA_INPUT_DIR"
-	JobIDVariable          = "MOBULA_JOB_ID"
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // Variables holds a task's environment.
@@ -27,11 +21,11 @@ type Variables struct {
 
 func (v *Variables) getValue(name string) (value string, isSet bool) {
 	switch name {
-	case InputFileVariable:
+	case shell.InputFileVariable:
 		value = v.InputFile
-	case InputVariable:
+	case shell.InputVariable:
 		return v.Input, true
-	case InputDirectoryVariable:
+	case shell.InputDirectoryVariable:
 		value = v.InputDirectory
 	}
 	if value != "" {
@@ -171,7 +165,7 @@ func getSolePart(word *syntax.Word) syntax.WordPart {
 
 func (i *interpreter) assignArray(assignment *syntax.Assign) {
 	// Bash takes list=(a)b for a scalar.
-	rest := i.script.source[assignment.End().Offset():]
+	rest := i.script.Source[assignment.End().Offset():]
 	i.require(rest == "" || strings.IndexByte(" \t\n;&|)", rest[0]) >= 0)
 	var values []string
 	for _, element := range assignment.Array.Elems {

@@ -1,4 +1,4 @@
-package shell
+package interpreter
 
 import (
 	"os"
@@ -9,21 +9,20 @@ import (
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 const (
 	// FirstSubstitutionDescriptor is that of a program's first process substitution. Bash counts down from it.
 	FirstSubstitutionDescriptor = 63
 	maxSubstitutionCount        = 8
-
-	// Bash has its own message for a program with this status or a higher one, except after SIGPIPE.
-	cannotExecuteStatus = 126
 )
 
 // Stage is one program of a pipeline.
 type Stage struct {
 	// Script and Offset are the stage's position, which identifies it.
-	Script *Script
+	Script *shell.Script
 	Offset int
 	// Arguments starts with the program.
 	Arguments []string
@@ -36,37 +35,19 @@ type Stage struct {
 
 // ExpandPipeline returns the stages to execute directly, or nil unless the command is one pipeline of programs whose words and
 // redirections need no other program and no file but the input.
-func (c *Command) ExpandPipeline(variables Variables, standard Channels) []Stage {
-	if c.pipeline == nil {
+func ExpandPipeline(command *shell.Command, variables Variables, standard Channels) []Stage {
+	pipeline := command.GetPipeline()
+	if pipeline == nil {
 		return nil
 	}
-	i, stages := newInterpreter(c.script, variables, standard, nil), make([]Stage, len(c.pipeline))
-	for index, statement := range c.pipeline {
+	i, stages := newInterpreter(command.GetScript(), variables, standard, nil), make([]Stage, len(pipeline))
+	for index, statement := range pipeline {
 		i.channels, i.variables = standard.connectStage(index, len(stages)), nil
 		stages[index] = i.expandCall(statement, statement.Cmd.(*syntax.CallExpr))
 		if i.applyRedirects(statement.Redirs); !i.require(len(stages[index].Arguments) > 0) {
 			return nil
 		}
 		stages[index].Channels = i.channels
-	}
-	return stages
-}
-
-// findDirectPipeline returns the stages of a script that is one pipeline of programs with literal names, or nil.
-func findDirectPipeline(script *Script) []*syntax.Stmt {
-	statement := script.file.Stmts[0]
-	stages, pipesStderr := flattenPipeline(statement)
-	if len(script.file.Stmts) > 1 || pipesStderr || statement.Negated || statement.Background || statement.Coprocess {
-		return nil
-	}
-	for _, stage := range stages {
-		call, isCall := stage.Cmd.(*syntax.CallExpr)
-		if !isCall || stage.Negated || len(call.Args) == 0 {
-			return nil
-		}
-		if name, isLiteral := compileLiteral(script.source, call.Args[0]); !isLiteral || isBuiltin(name) {
-			return nil
-		}
 	}
 	return stages
 }
@@ -101,13 +82,13 @@ func (i *interpreter) expandCall(statement *syntax.Stmt, call *syntax.CallExpr) 
 		stage.Assignments = append(stage.Assignments, name+"="+i.expandText(assignment.Value))
 	}
 	// A filter or a persistent process would accept what execve refuses.
-	isTooLong := func(text string) bool { return len(text) > maxArgumentBytes }
+	isTooLong := func(text string) bool { return len(text) > shell.MaxArgumentBytes }
 	i.require(!isProgram || !slices.ContainsFunc(stage.Arguments, isTooLong) && !slices.ContainsFunc(stage.Assignments, isTooLong))
 	return stage
 }
 
 func (i *interpreter) isProgram(name string) bool {
-	return i.functions[name] == nil && !isBuiltin(name)
+	return i.functions[name] == nil && !shell.IsBuiltin(name)
 }
 
 // applyRedirects changes i.channels, and returns the channels that it has created.
@@ -209,7 +190,7 @@ type pipelineRun struct {
 }
 
 func (i *interpreter) runPipeline(statement *syntax.Stmt, isTested bool) (status int) {
-	statements, pipesStderr := flattenPipeline(statement)
+	statements, pipesStderr := shell.FlattenPipeline(statement)
 	run := pipelineRun{interpreter: i, statements: statements, isTested: isTested}
 	outerChannels, heldSubstitution := i.channels, i.holdsSubstitution
 	for index, stage := range statements {
@@ -237,7 +218,7 @@ func (i *interpreter) runPipeline(statement *syntax.Stmt, isTested bool) (status
 // addStage runs a stage in process, unless it is a program.
 func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isTested bool) {
 	var stage Stage
-	var script *Script
+	var script *shell.Script
 	var isInline bool
 	hasUnknownLevel := r.hasUnknownLevel || r.maySkipFork && len(r.statements) == 1
 	call, isCall := statement.Cmd.(*syntax.CallExpr)
@@ -256,13 +237,13 @@ func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isT
 				r.programs = append(r.programs, stage)
 				return
 			}
-			stage.Arguments, isInline = scriptArguments, slices.Contains(stage.Arguments, script.source)
+			stage.Arguments, isInline = scriptArguments, slices.Contains(stage.Arguments, script.Source)
 		}
 	}
 	r.runPrograms()
 	// In bash, SIGPIPE could end this stage between two of its statements.
-	isSingleBuiltin := isCall && len(call.Args) > 0 && isBuiltin(stage.Arguments[0]) && script == nil
-	r.require(isSingleBuiltin || readsAllInput(r.statements[len(r.statuses)+1:]))
+	isSingleBuiltin := isCall && len(call.Args) > 0 && shell.IsBuiltin(stage.Arguments[0]) && script == nil
+	r.require(isSingleBuiltin || shell.ReadsAllInput(r.statements[len(r.statuses)+1:]))
 	output := &Channel{Kind: Buffer}
 	process.channels = process.channels.Resolve(r.input, output)
 	r.created = process.applyRedirects(statement.Redirs)
@@ -284,25 +265,11 @@ func (r *pipelineRun) addStage(process *interpreter, statement *syntax.Stmt, isT
 	r.finishStep(output, status)
 }
 
-// readsAllInput reports whether the last stages of a pipeline, if there are any, are known to read their input to its end.
-func readsAllInput(stages []*syntax.Stmt) bool {
-	for _, stage := range stages {
-		call, isCall := stage.Cmd.(*syntax.CallExpr)
-		if !isCall || len(call.Args) == 0 || !slices.Contains(exhaustiveReaders, call.Args[0].Lit()) {
-			return false
-		}
-		if wholeReaderPattern.MatchString(call.Args[0].Lit()) {
-			break
-		}
-	}
-	return true
-}
-
 var (
 	// levelIndependentPrograms neither read SHLVL nor run the user's code.
-	levelIndependentPrograms = slices.Concat(exhaustiveReaders, searchPrograms, Decompressors,
-		strings.Fields("cat cut tr wc sort uniq rev tee cp mv rm mktemp cd base64 md5sum sha1sum sha256sum sha512sum cksum"),
-		strings.Fields("basename dirname readlink realpath head seq expr bc date stat ls mkdir touch nl od comm join cmp diff samtools tabix"))
+	levelIndependentPrograms = strings.Fields(`cat cut tr sort uniq tac tail tee wc paste rev cp mv rm mktemp base64 cksum
+		md5sum sha1sum sha256sum sha512sum basename dirname readlink realpath head seq expr bc date stat ls mkdir touch nl od
+		comm join cmp diff samtools tabix`)
 	// awkEnvironmentPattern matches an argument with which awk may read its environment, start a program or load code.
 	awkEnvironmentPattern = regexp.MustCompile(`^-[^Fv]|ENVIRON|SYMTAB|system|getline|@\s*[a-zA-Z_]|(^|[^|])\|($|[^|])`)
 )
@@ -314,6 +281,9 @@ func ignoresShellLevel(arguments []string) bool {
 	}
 	if slices.Contains([]string{"awk", "gawk", "mawk"}, arguments[0]) {
 		return !slices.ContainsFunc(arguments, awkEnvironmentPattern.MatchString)
+	}
+	if shell.IsSearchProgram(arguments[0]) || shell.IsDecompressor(arguments[0]) {
+		return !strings.ContainsAny(arguments[0], "/-")
 	}
 	return slices.Contains(levelIndependentPrograms, arguments[0])
 }
@@ -333,13 +303,13 @@ func (r *pipelineRun) runPrograms() {
 	}
 	for index, status := range statuses {
 		position := len(r.statuses) + index
-		_, isLiteral := compileLiteral(r.script.source, r.statements[position].Cmd.(*syntax.CallExpr).Args[0])
+		_, isLiteral := shell.CompileLiteral(r.script.Source, r.statements[position].Cmd.(*syntax.CallExpr).Args[0])
 		isTested := r.isTested && position == len(r.statements)-1
-		r.require(status < cannotExecuteStatus || status == sigpipeStatus)
-		if name := programs[index].Arguments[0]; status != 0 && (!isLiteral && r.isJudged || !StagePassed(name, status)) {
+		r.require(status < shell.CannotExecuteStatus || status == shell.SIGPIPEStatus)
+		if name := programs[index].Arguments[0]; status != 0 && (!isLiteral && r.isChecked || !shell.StagePassed(name, status)) {
 			r.failureCount++
 			// Nothing observes what a filter or a persistent process has failed on.
-			r.require((!r.isJudged || isTested && !isSearchProgram(name)) && !IsDecompressor(name))
+			r.require((!r.isChecked || isTested && !shell.IsSearchProgram(name)) && !shell.IsDecompressor(name))
 		}
 	}
 	if len(r.statements) == 1 {

@@ -1,4 +1,4 @@
-package shell
+package interpreter
 
 import (
 	"regexp"
@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
+
+	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 const (
@@ -15,46 +17,8 @@ const (
 )
 
 var (
-	quotedEscapes = strings.NewReplacer(`\$`, `$`, "\\`", "`", `\"`, `"`, `\\`, `\`)
-	rangePattern  = regexp.MustCompile(`^\{(0|[1-9]\d{0,4})\.\.(0|[1-9]\d{0,4})\}$`)
+	rangePattern = regexp.MustCompile(`^\{(0|[1-9]\d{0,4})\.\.(0|[1-9]\d{0,4})\}$`)
 )
-
-// compileLiteral returns the text of a word that has no expansion.
-func compileLiteral(source string, word *syntax.Word) (text string, ok bool) {
-	if text = word.Lit(); text != "" && !strings.ContainsAny(getSource(source, word), `\*?[{~$`) {
-		return text, true
-	}
-	for node := range syntax.Preorder(word) {
-		switch node.(type) {
-		case *syntax.Word, *syntax.Lit, *syntax.SglQuoted, *syntax.DblQuoted:
-		default:
-			return "", false
-		}
-	}
-	i := newInterpreter(&Script{source: source}, Variables{}, Channels{}, nil)
-	text = i.expandText(word)
-	return text, !i.needsBash
-}
-
-// unescapeUnquoted removes backslashes. It refuses text that pathname, brace or tilde expansion could change.
-func unescapeUnquoted(text string) (string, bool) {
-	if !strings.ContainsAny(text, `\*?[{~$`) {
-		return text, true
-	}
-	var result strings.Builder
-	for index := 0; index < len(text); index++ {
-		if strings.IndexByte("*?[{$", text[index]) >= 0 || text[index] == '~' && (index == 0 || text[index-1] == '=' || text[index-1] == ':') {
-			return "", false
-		}
-		if text[index] == '\\' {
-			if index++; index == len(text) {
-				return "", false
-			}
-		}
-		result.WriteByte(text[index])
-	}
-	return result.String(), true
-}
 
 // listParts accepts a nil word. It refuses a line continuation, where the parser and bash may disagree.
 func (i *interpreter) listParts(word *syntax.Word) []syntax.WordPart {
@@ -145,16 +109,8 @@ func (i *interpreter) expandParts(parts []syntax.WordPart, isQuoted bool) (text 
 func (i *interpreter) expandPart(part syntax.WordPart, isQuoted bool) (text string) {
 	ok := true
 	switch part := part.(type) {
-	case *syntax.Lit:
-		if !isQuoted {
-			text, ok = unescapeUnquoted(part.Value)
-		} else if text = part.Value; strings.Contains(text, `\`) {
-			text = quotedEscapes.Replace(text)
-		}
-	case *syntax.SglQuoted:
-		if text = part.Value; part.Dollar {
-			text, ok = replaceEscapes(text)
-		}
+	case *syntax.Lit, *syntax.SglQuoted:
+		text, ok = shell.UnquotePart(part, isQuoted)
 	case *syntax.DblQuoted:
 		for _, inner := range part.Parts {
 			parameter, isParameter := inner.(*syntax.ParamExp)

@@ -74,7 +74,7 @@ func TestProgramThatTheTaskCreatesIsNeverReused(t *testing.T) {
 	f := newFixture(t, Config{})
 	for _, command := range []string{`cp "$(cat)" /tmp/program; /tmp/program /etc/hosts | head -c 9`, `ln -s "$(cat)" program; ./program /etc/hosts | head -c 9`} {
 		s := f.newSandbox(Spec{})
-		// Every shortcut gets several tries, and the program alternates.
+		// Every fast path gets several tries, and the program alternates.
 		for index := range 40 {
 			program, expected := "cat", "127.0.0.1"
 			if index%2 == 1 {
@@ -85,7 +85,7 @@ func TestProgramThatTheTaskCreatesIsNeverReused(t *testing.T) {
 	}
 }
 
-func TestShortcutsTakeTheBranchesOfBash(t *testing.T) {
+func TestFastPathsTakeTheBranchesOfBash(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
 	// The text is several times a pipe's capacity, so a reader that stops at its first line always causes a SIGPIPE.
