@@ -1,7 +1,18 @@
 package api
 
-// DefaultImageSetting names the image of the jobs that name none.
-const DefaultImageSetting = "default-image"
+import (
+	"strconv"
+	"strings"
+	"time"
+)
+
+// The names of the settings.
+const (
+	DefaultImageSetting    = "default-image"
+	RepairDelaySetting     = "repair-delay"
+	RepairBandwidthSetting = "repair-bandwidth"
+	ScrubIntervalSetting   = "scrub-interval"
+)
 
 // Setting is one of the cluster's settings.
 type Setting struct {
@@ -20,4 +31,13 @@ type SettingValue struct {
 // SettingList holds every setting.
 type SettingList struct {
 	Settings []Setting `json:"settings"`
+}
+
+// ParseDuration is time.ParseDuration that also accepts a whole number of 24-hour days, such as 2d.
+func ParseDuration(text string) (time.Duration, error) {
+	if number, ok := strings.CutSuffix(text, "d"); ok {
+		dayCount, err := strconv.ParseUint(number, 10, 16)
+		return time.Duration(dayCount) * 24 * time.Hour, err
+	}
+	return time.ParseDuration(text)
 }

@@ -99,10 +99,10 @@ func newAdminGCCommand() *cobra.Command {
 // addMaintenanceFlags adds the flags of a node's maintenance. The result validates them and completes config.
 func addMaintenanceFlags(command *cobra.Command, config *maintenance.Config) func() error {
 	flags := command.Flags()
-	flags.DurationVar(&config.RepairDelay, "repair-delay", maintenance.DefaultRepairDelay, "time for which a storage node must be down before its copies are made again")
-	bandwidth := flags.String("repair-bandwidth", "0", "bytes per second for repair and drains in the whole cluster, such as 500MB (0: by the node count)")
+	flags.DurationVar(&config.RepairDelay, "repair-delay", maintenance.DefaultRepairDelay, "time for which a storage node must be down before its copies are made again; overrides the setting")
+	bandwidth := flags.String("repair-bandwidth", "0", "bytes per second for repair and drains in the whole cluster, such as 500MB (0: the setting, or by the node count)")
 	flags.DurationVar(&config.UploadLifetime, "upload-lifetime", maintenance.DefaultUploadLifetime, "age at which an open multipart upload is aborted")
-	flags.DurationVar(&config.ScrubInterval, "scrub-interval", maintenance.DefaultScrubInterval, "period in which a storage node verifies all its bytes")
+	flags.DurationVar(&config.ScrubInterval, "scrub-interval", maintenance.DefaultScrubInterval, "period in which a storage node verifies all its bytes; overrides the setting")
 	return func() (err error) {
 		for name, value := range map[string]time.Duration{
 			"repair-delay": config.RepairDelay, "upload-lifetime": config.UploadLifetime, "scrub-interval": config.ScrubInterval,
@@ -113,6 +113,13 @@ func addMaintenanceFlags(command *cobra.Command, config *maintenance.Config) fun
 		}
 		if config.RepairBandwidth, err = humanize.ParseBytes(*bandwidth); err != nil {
 			return usageErrorf("--repair-bandwidth is %q, expected a size such as 500MB", *bandwidth)
+		}
+		// Without a flag, the node follows the cluster's setting.
+		if !flags.Changed("repair-delay") {
+			config.RepairDelay = 0
+		}
+		if !flags.Changed("scrub-interval") {
+			config.ScrubInterval = 0
 		}
 		return nil
 	}

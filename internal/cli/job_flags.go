@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -186,22 +185,13 @@ func addLimitFlags(command *cobra.Command, limits *api.Limits) {
 	flags.Func("memory", "limit each task's memory to `SIZE` (default 1GiB)", newSizeParser(&limits.MemoryBytes))
 	flags.Func("disk", "limit each task's scratch space to `SIZE` (default 8GiB)", newSizeParser(&limits.DiskBytes))
 	flags.Func("timeout", "limit each task's run time to `DURATION` (default 24h)", func(text string) error {
-		duration, err := parseDuration(text)
+		duration, err := api.ParseDuration(text)
 		if err != nil || duration <= 0 {
 			return errors.New("expected a positive duration such as 90s, 30m, 12h or 2d")
 		}
 		limits.TimeoutSeconds = duration.Seconds()
 		return nil
 	})
-}
-
-// parseDuration is time.ParseDuration that also accepts a whole number of 24-hour days, such as 2d.
-func parseDuration(text string) (time.Duration, error) {
-	if number, ok := strings.CutSuffix(text, "d"); ok {
-		dayCount, err := strconv.ParseUint(number, 10, 16)
-		return time.Duration(dayCount) * 24 * time.Hour, err
-	}
-	return time.ParseDuration(text)
 }
 
 func newSizeParser(byteCount *int64) func(string) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 )
 
@@ -58,7 +59,7 @@ func newRestoreCommand() *cobra.Command {
 }
 
 func parsePastTime(text string) (time.Time, error) {
-	if age, err := parseDuration(text); err == nil && age > 0 {
+	if age, err := api.ParseDuration(text); err == nil && age > 0 {
 		return time.Now().Add(-age), nil
 	}
 	for _, layout := range []string{time.RFC3339, time.DateTime, time.DateOnly} {

@@ -68,11 +68,11 @@ func TestJobFlagsKeepPhaseOrder(t *testing.T) {
 }
 
 func TestParseDurationAcceptsDays(t *testing.T) {
-	duration, err := parseDuration("2d")
+	duration, err := api.ParseDuration("2d")
 	require.NoError(t, err)
 	assert.Equal(t, 48*time.Hour, duration)
 	for _, text := range []string{"d", "-1d", "1h2d", "999999d"} {
-		_, err = parseDuration(text)
+		_, err = api.ParseDuration(text)
 		assert.Error(t, err, text)
 	}
 }

@@ -2,21 +2,35 @@ package cluster
 
 import (
 	"context"
+	"time"
 
+	"github.com/dustin/go-humanize"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
-
-// DefaultImageSetting names the image of the jobs that name none.
-const DefaultImageSetting = "default-image"
 
 // GetSetting returns the row of an operator's setting. Every member has these rows.
 func (m *Map) GetSetting(name string) *clusterpb.OperatorSetting { return m.operatorSettings[name] }
 
 // GetDefaultImage returns nil if default-image is unset, and an image without a digest if it is "host".
-func (m *Map) GetDefaultImage() *clusterpb.Image { return m.GetSetting(DefaultImageSetting).GetImage() }
+func (m *Map) GetDefaultImage() *clusterpb.Image {
+	return m.GetSetting(api.DefaultImageSetting).GetImage()
+}
+
+// GetDurationSetting returns 0 if the setting is unset.
+func (m *Map) GetDurationSetting(name string) time.Duration {
+	duration, _ := api.ParseDuration(m.GetSetting(name).GetValue()) // A gateway has validated any other value.
+	return duration
+}
+
+// GetSizeSetting returns 0 if the setting is unset.
+func (m *Map) GetSizeSetting(name string) uint64 {
+	size, _ := humanize.ParseBytes(m.GetSetting(name).GetValue()) // As above.
+	return size
+}
 
 // SetSetting stores a valid setting. With an image, it fails with Conflict unless setting.Version is that of the current row.
 func (m *Member) SetSetting(ctx context.Context, setting *clusterpb.OperatorSetting) error {

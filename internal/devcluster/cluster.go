@@ -100,7 +100,7 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 		err = c.WaitUntilReady(ctx)
 	}
 	if err == nil {
-		err = c.ensureDefaultImage(ctx)
+		err = c.ensureSettings(ctx)
 	}
 	if err != nil && (isNew || c.attached) {
 		return nil, errors.Join(err, c.Kill(context.WithoutCancel(ctx), sites...), c.signalProcesses(syscall.SIGKILL, linkProcessName))
@@ -191,7 +191,7 @@ func (c *Cluster) buildNodeArguments(node Node) []string {
 		"--pprof-listen", node.ProfileAddress, "--metrics-listen", node.MetricsAddress,
 	}
 	// A node refuses a flag that is given twice, so the user's value replaces the default.
-	for _, pair := range [][2]string{{"--proxy", c.layout.Proxies[node.Site]}, {"--repair-delay", "30s"}, {"--replica-rebuild-delay", "30s"}} {
+	for _, pair := range [][2]string{{"--proxy", c.layout.Proxies[node.Site]}, {"--replica-rebuild-delay", "30s"}} {
 		flag := pair[0]
 		if !slices.ContainsFunc(c.layout.NodeArguments, func(argument string) bool { return argument == flag || strings.HasPrefix(argument, flag+"=") }) {
 			arguments = append(arguments, pair[:]...)

@@ -8,8 +8,11 @@ import (
 	"github.com/mobula-store/mobula/client"
 )
 
-// ensureDefaultImage selects the host unless the cluster has a default image.
-func (c *Cluster) ensureDefaultImage(ctx context.Context) error {
+// localSettings let a local cluster run jobs without an image, and repair soon.
+var localSettings = map[string]string{api.DefaultImageSetting: api.HostImage, api.RepairDelaySetting: "30s"}
+
+// ensureSettings sets those of localSettings that are unset.
+func (c *Cluster) ensureSettings(ctx context.Context) error {
 	status, err := c.GetStatus()
 	if err != nil {
 		return err
@@ -25,13 +28,14 @@ func (c *Cluster) ensureDefaultImage(ctx context.Context) error {
 		return err
 	}
 	defer administrator.Close()
-	switch _, err := administrator.ResolveImage(ctx, ""); client.GetErrorCode(err) {
-	case api.CodeInvalidRequest:
-		_, err = administrator.SetSetting(ctx, api.DefaultImageSetting, api.HostImage)
-		return err
-	case api.CodeNotFound, "InvalidAccessKeyId":
+	settings, err := administrator.ListSettings(ctx)
+	if code := client.GetErrorCode(err); code == api.CodeNotFound || code == "InvalidAccessKeyId" {
 		return nil // The binary is of version 3 or earlier, or the initial key has been revoked.
-	default:
-		return err
 	}
+	for _, setting := range settings {
+		if value := localSettings[setting.Name]; value != "" && setting.Value == "" && err == nil {
+			_, err = administrator.SetSetting(ctx, setting.Name, value)
+		}
+	}
+	return err
 }

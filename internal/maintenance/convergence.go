@@ -49,6 +49,7 @@ func (w *shardWorker) observeCluster(context.Context) error {
 	member := w.objects.Member
 	clusterMap := member.GetMap()
 	t := readTopology(member, clusterMap)
+	w.detector.delay = w.getRepairDelay()
 	w.detector.markLostNodes(t, time.Now())
 	w.topology.Store(&t)
 	if policy := formatPolicy(clusterMap); policy != w.policy {
@@ -175,8 +176,10 @@ func (w *shardWorker) auditRecords(ctx context.Context, visit pageVisitor) error
 // convergeRecords moves the misplaced blobs among the records. One that fails does not stop the others.
 func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(context.Context, pageVisitor) error) (result scanResult) {
 	startTime := time.Now()
-	pool := newTransferPool(&w.transfers, w.getRepairBandwidth()/float64(w.objects.Metadata.GetShardCount()))
-	pool.minCost = max(pool.minCost, int64(w.getRepairBandwidth()/maxMovesPerSecond))
+	pool := newTransferPool(&w.transfers, func() float64 {
+		return w.getRepairBandwidth() / float64(w.objects.Metadata.GetShardCount())
+	})
+	pool.maxTransfersPerSecond = maxMovesPerSecond / float64(w.objects.Metadata.GetShardCount())
 	var refusedCount, singleCount, singleBytes atomic.Int64
 	isLoneSite := w.objects.Member.GetMap().HasLoneSite()
 	countIfSingle := func(t topology, record *metadatapb.BlobRecord) {

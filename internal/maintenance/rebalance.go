@@ -120,7 +120,7 @@ func (w *storageWorker) rebalanceCopies(ctx context.Context) error {
 		return err
 	}
 	isLastPage := len(records) == 0 || w.objects.Metadata.IsLastCopy(listContext, w.self, records[len(records)-1].Copy.Id)
-	pool := newTransferPool(&pacer{}, rebalanceRate)
+	pool := newTransferPool(&pacer{}, fixRate(rebalanceRate))
 	for _, record := range records {
 		if w.rebalanceDebt >= 0 || err != nil {
 			return cmp.Or(err, pool.waitForTransfers())

@@ -60,7 +60,7 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 	}
 	w.hasReconciled.Store(true)
 	w.reconciledGenerationSum.Store(generationSum)
-	w.reconciliation.postpone(minReconciliationInterval, w.config.ScrubInterval)
+	w.reconciliation.postpone(minReconciliationInterval, w.getScrubInterval())
 	if w.needsReconciliation.Load() && generationSum == w.marks.sumShardGenerations() {
 		wait.Pause(ctx, minReconciliationInterval) // A queue has overflowed, and would again.
 	}
@@ -120,16 +120,17 @@ var scrubPassCount = counter.Get("scrub_passes")
 // scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs. A pass starts twice in
 // ScrubInterval and lasts until the next, so a copy is verified within the interval wherever it lies in either pass.
 func (w *storageWorker) scrubIfDue(ctx context.Context, shardCount uint32) error {
-	if time.Now().Before(w.nextScrubTime) {
+	getPassDuration := func() time.Duration { return w.getScrubInterval() / 2 }
+	if time.Since(w.scrubStartTime) < getPassDuration() {
 		return nil
 	}
-	passDuration := w.config.ScrubInterval / 2
 	countBytes := func() uint64 { return w.store.GetStoredBytes() + w.store.GetUsage().CopyCount*minCopyCost }
-	rate := float64(minScrubRate)
-	if w.nextScrubTime.IsZero() && countBytes() <= smallStoreBytes {
-		rate = promptScrubRate
+	minRate, passBytes := float64(minScrubRate), uint64(0)
+	if w.scrubStartTime.IsZero() && countBytes() <= smallStoreBytes {
+		minRate = promptScrubRate
 	}
-	w.nextScrubTime = time.Now().Add(passDuration)
+	getRate := func() float64 { return max(minRate, float64(passBytes)/getPassDuration().Seconds()) }
+	w.scrubStartTime = time.Now()
 	defer scrubPassCount.Add(1)
 	var reads pacer
 	var readErr error
@@ -145,15 +146,15 @@ func (w *storageWorker) scrubIfDue(ctx context.Context, shardCount uint32) error
 			}
 			return nil
 		})
-		rate = max(rate, float64(countBytes())/passDuration.Seconds())
+		passBytes = max(passBytes, countBytes())
 		for _, stored := range copies {
-			if err := reads.waitForTurn(ctx, max(stored.Size, minCopyCost), rate); err != nil {
+			if err := reads.waitAtVariableRate(ctx, max(stored.Size, minCopyCost), getRate); err != nil {
 				return err
 			}
 			if err := w.store.CheckCopy(ctx, stored.ID, true); !blob.IsDamage(err) {
 				readErr = cmp.Or(readErr, err)
 			}
-			if ctx.Err() == nil && time.Since(saveTime) > min(cursorSaveInterval, passDuration/minCursorSaveCount) {
+			if ctx.Err() == nil && time.Since(saveTime) > min(cursorSaveInterval, getPassDuration()/minCursorSaveCount) {
 				w.saveScrubCursor(stored.ID)
 				saveTime = time.Now()
 			}

@@ -149,7 +149,7 @@ func (w *storageWorker) queueRepair(id *blobpb.WriteID) {
 }
 
 func (w *storageWorker) newRestorationPool() *transferPool {
-	return newTransferPool(&w.transfers, min(w.getRepairBandwidth(), maxRestorationRate))
+	return newTransferPool(&w.transfers, func() float64 { return min(w.getRepairBandwidth(), maxRestorationRate) })
 }
 
 // startRestoration restores a copy whose record is known, and leaves it in the queue if that fails.

@@ -41,8 +41,8 @@ func TestScrubVerifiesEachCopyWithinItsInterval(t *testing.T) {
 				require.NoError(t, store.Put(&blobpb.WriteID{Shard: uint32(sequence % shardCount), Writer: 1, Sequence: sequence}, data, checksum.Compute(data), nil))
 			}
 			for range 4 * interval / runDuration {
-				// With nextScrubTime set, the first pass is paced, as that of a large store is.
-				w := &storageWorker{Service: &Service{config: Config{ScrubInterval: interval, FS: disk, Directory: "/"}, logger: slog.Default()}, store: store, nextScrubTime: time.Now()}
+				// With scrubStartTime set, the first pass is paced, as that of a large store is.
+				w := &storageWorker{Service: &Service{config: Config{ScrubInterval: interval, FS: disk, Directory: "/"}, logger: slog.Default()}, store: store, scrubStartTime: time.Now().Add(-interval)}
 				ctx, cancel := context.WithTimeout(t.Context(), runDuration)
 				for ; ctx.Err() == nil; wait.Pause(ctx, time.Second) {
 					_ = w.scrubIfDue(ctx, shardCount) // The end of a run is an error.

@@ -45,7 +45,7 @@ var (
 	reportDamageMethod  = rpc.NewMethod[blobpb.WriteID, rpc.Empty]("maintenance.ReportDamage", rpc.Data)
 )
 
-// Config holds the operator's settings, which should be the same on all nodes. A zero field takes its default.
+// Config holds the node's flags. A zero field takes the cluster's setting of that name, if there is one, or its default.
 type Config struct {
 	// RepairDelay is how long a storage node must be down before its copies are made again elsewhere.
 	RepairDelay time.Duration
@@ -81,9 +81,7 @@ type Service struct {
 
 // Start registers the node's handlers and starts its work. isShardLeader and store are nil on a node without that role.
 func Start(config Config, objects *object.Service, isShardLeader func(shardID uint32) bool, store *blob.Store, logger *slog.Logger) *Service {
-	config.RepairDelay = cmp.Or(config.RepairDelay, DefaultRepairDelay)
 	config.UploadLifetime = cmp.Or(config.UploadLifetime, DefaultUploadLifetime)
-	config.ScrubInterval = cmp.Or(config.ScrubInterval, DefaultScrubInterval)
 	config.RebalanceThreshold = cmp.Or(config.RebalanceThreshold, DefaultRebalanceThreshold)
 	if config.GetTime == nil {
 		config.GetTime = time.Now
@@ -175,9 +173,4 @@ func computeDelay(dueTime time.Time) time.Duration { return max(time.Until(dueTi
 
 func fixInterval(interval time.Duration) func() time.Duration {
 	return func() time.Duration { return interval }
-}
-
-func (s *Service) getRepairBandwidth() float64 {
-	automatic := min(max(s.countStorageNodes()*repairBandwidthPerNode, minRepairBandwidth), maxRepairBandwidth)
-	return float64(cmp.Or(s.config.RepairBandwidth, uint64(automatic)))
 }

@@ -45,15 +45,16 @@ func (s *Service) startShardWorkers(isShardLeader func(shardID uint32) bool) {
 	for shardID := range s.objects.Metadata.GetShardCount() {
 		w := &shardWorker{
 			Service: s, isShardLeader: isShardLeader, shardID: shardID,
-			detector: lossDetector{delay: s.config.RepairDelay}, audit: &scan{}, evacuations: map[rpc.NodeID]*scan{},
+			audit: &scan{}, evacuations: map[rpc.NodeID]*scan{},
 		}
 		s.runPeriodically("placement", fixInterval(observationInterval), w.observeCluster)
 		w.runAsLeader("garbage collection", s.computeGarbageInterval, func(ctx context.Context) error {
 			_, err := drainGarbage(ctx, s.objects, shardID)
 			return err
 		})
-		writers := writerExpiry{objects: s.objects, shardID: shardID, downTimeout: s.config.RepairDelay}
+		writers := writerExpiry{objects: s.objects, shardID: shardID}
 		w.runAsLeader("expiry", s.scaleInterval(expiryInterval), func(ctx context.Context) error {
+			writers.downTimeout = s.getRepairDelay()
 			return errors.Join(writers.expireDeadWriters(ctx), w.expireByClock(ctx), emptyDeletedBuckets(ctx, s.objects, shardID, false))
 		})
 		w.startLifecycle()

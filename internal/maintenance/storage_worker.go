@@ -41,7 +41,7 @@ type storageWorker struct {
 
 	// Each of these belongs to one task.
 	reconciliation  backoff
-	nextScrubTime   time.Time
+	scrubStartTime  time.Time
 	rebalanceCursor *blobpb.WriteID
 	rebalanceDebt   float64
 }
@@ -78,7 +78,7 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	}
 	s.runOnDemand("reconciliation", w.wakeReconciliation, func() time.Duration { return computeDelay(w.reconciliation.dueTime) }, w.reconcileIfDue)
 	s.runOnDemand("repair", w.repairs.wake, w.repairs.getPollInterval, w.repairQueuedCopies)
-	s.runPeriodically("scrub", func() time.Duration { return max(time.Until(w.nextScrubTime)/2, time.Second) }, func(ctx context.Context) error {
+	s.runPeriodically("scrub", fixInterval(time.Second), func(ctx context.Context) error {
 		return w.scrubIfDue(ctx, s.objects.Metadata.GetShardCount())
 	})
 	s.runPeriodically("orphan sweep", s.scaleInterval(sweepInterval), w.sweepNewCopies)

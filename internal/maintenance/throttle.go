@@ -17,6 +17,8 @@ const (
 	minCopyCost = 8 << 10
 	// maxBurst is the unused time that a pacer makes up for.
 	maxBurst = 50 * time.Millisecond
+	// rateCheckInterval bounds the time until a changed rate applies.
+	rateCheckInterval = time.Second
 	// A pool runs 256 small transfers at once, or 4 large ones.
 	poolWeight        = 64 << 20
 	minTransferWeight = poolWeight / 256
@@ -35,20 +37,24 @@ func withTransferTimeout(ctx context.Context, size int64) (context.Context, cont
 // pacer spaces operations to an average rate. An operation's cost delays the next one. It is safe for concurrent use.
 // Unlike rate.Limiter it accepts any cost, such as a copy of 5 TiB, starts the first operation at once, and takes the rate with each call.
 type pacer struct {
-	mutex    sync.Mutex
-	nextTime time.Time
+	mutex sync.Mutex
+	// debt is the cost that the rate had not yet permitted at updateTime.
+	debt       float64
+	updateTime time.Time
 	// refunded, unless nil, is closed by the next refund.
 	refunded chan struct{}
 }
 
-func convertCost(cost int64, costPerSecond float64) time.Duration {
-	return time.Duration(float64(cost) / costPerSecond * float64(time.Second))
+func fixRate(costPerSecond float64) func() float64 { return func() float64 { return costPerSecond } }
+
+func (p *pacer) waitForTurn(ctx context.Context, cost int64, costPerSecond float64) error {
+	return p.waitAtVariableRate(ctx, cost, fixRate(costPerSecond))
 }
 
-// waitForTurn serves concurrent callers in no order.
-func (p *pacer) waitForTurn(ctx context.Context, cost int64, costPerSecond float64) error {
+// waitAtVariableRate serves concurrent callers in no order. A higher rate also shortens a wait that has begun.
+func (p *pacer) waitAtVariableRate(ctx context.Context, cost int64, getRate func() float64) error {
 	for ctx.Err() == nil {
-		delay, refunded := p.tryCharge(convertCost(cost, costPerSecond))
+		delay, refunded := p.tryCharge(cost, getRate())
 		if delay <= 0 {
 			break
 		}
@@ -61,12 +67,15 @@ func (p *pacer) waitForTurn(ctx context.Context, cost int64, costPerSecond float
 	return ctx.Err()
 }
 
-// tryCharge charges duration, unless it returns a positive delay.
-func (p *pacer) tryCharge(duration time.Duration) (delay time.Duration, refunded <-chan struct{}) {
+// tryCharge charges cost, unless it returns a positive delay of at most rateCheckInterval.
+func (p *pacer) tryCharge(cost int64, costPerSecond float64) (delay time.Duration, refunded <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if delay = time.Until(p.nextTime); delay <= 0 {
-		p.nextTime = time.Now().Add(max(delay, -maxBurst) + duration)
+	now := time.Now()
+	p.debt = max(p.debt-now.Sub(p.updateTime).Seconds()*costPerSecond, -maxBurst.Seconds()*costPerSecond)
+	p.updateTime = now
+	if delay = time.Duration(min(p.debt/costPerSecond*float64(time.Second), float64(rateCheckInterval))); delay <= 0 {
+		p.debt += float64(cost)
 	} else if p.refunded == nil {
 		p.refunded = make(chan struct{})
 	}
@@ -74,10 +83,10 @@ func (p *pacer) tryCharge(duration time.Duration) (delay time.Duration, refunded
 }
 
 // refundCost returns the cost of work that was not done.
-func (p *pacer) refundCost(cost int64, costPerSecond float64) {
+func (p *pacer) refundCost(cost int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.nextTime = p.nextTime.Add(-convertCost(cost, costPerSecond)); p.refunded != nil {
+	if p.debt -= float64(cost); p.refunded != nil {
 		close(p.refunded)
 		p.refunded = nil
 	}
@@ -85,24 +94,29 @@ func (p *pacer) refundCost(cost int64, costPerSecond float64) {
 
 // transferPool runs transfers concurrently, within a rate and a bound on the bytes in flight. One goroutine owns it.
 type transferPool struct {
-	pacer          *pacer
-	bytesPerSecond float64
-	minCost        int64
-	weights        *semaphore.Weighted
-	transfers      sync.WaitGroup
+	pacer   *pacer
+	getRate func() float64
+	// maxTransfersPerSecond is 0 for no limit.
+	maxTransfersPerSecond float64
+	weights               *semaphore.Weighted
+	transfers             sync.WaitGroup
 
 	mutex      sync.Mutex
 	firstError error
 }
 
-func newTransferPool(shared *pacer, bytesPerSecond float64) *transferPool {
-	return &transferPool{pacer: shared, bytesPerSecond: bytesPerSecond, minCost: minCopyCost, weights: semaphore.NewWeighted(poolWeight)}
+func newTransferPool(shared *pacer, getRate func() float64) *transferPool {
+	return &transferPool{pacer: shared, getRate: getRate, weights: semaphore.NewWeighted(poolWeight)}
 }
 
 // startTransfer waits for capacity and runs transfer in the background. It fails only if ctx ends.
 func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer func(context.Context) error) error {
 	weight := min(max(size, minTransferWeight), maxTransferWeight)
-	if err := p.pacer.waitForTurn(ctx, max(size, p.minCost), p.bytesPerSecond); err != nil {
+	minCost := int64(minCopyCost)
+	if p.maxTransfersPerSecond > 0 {
+		minCost = max(minCost, int64(p.getRate()/p.maxTransfersPerSecond))
+	}
+	if err := p.pacer.waitAtVariableRate(ctx, max(size, minCost), p.getRate); err != nil {
 		return err
 	}
 	if err := p.weights.Acquire(ctx, weight); err != nil {
@@ -113,7 +127,7 @@ func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer f
 		if err := transfer(ctx); err != nil {
 			// A blob without an intact copy must not delay the repair of the others.
 			if blob.IsDamage(err) {
-				p.pacer.refundCost(max(size-p.minCost, 0), p.bytesPerSecond)
+				p.pacer.refundCost(max(size-minCost, 0))
 			}
 			p.mutex.Lock()
 			defer p.mutex.Unlock()

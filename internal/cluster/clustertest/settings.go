@@ -15,6 +15,6 @@ import (
 func UseHostImage(t testing.TB, member *cluster.Member) {
 	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
 	defer cancel()
-	setting := &clusterpb.OperatorSetting{Name: cluster.DefaultImageSetting, Value: api.HostImage, Image: &clusterpb.Image{}}
+	setting := &clusterpb.OperatorSetting{Name: api.DefaultImageSetting, Value: api.HostImage, Image: &clusterpb.Image{}}
 	require.NoError(t, member.SetSetting(ctx, setting))
 }

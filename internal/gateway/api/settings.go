@@ -2,11 +2,16 @@ package api
 
 import (
 	"context"
+	"errors"
 	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -18,7 +23,31 @@ type settingDefinition struct {
 }
 
 var settingDefinitions = []settingDefinition{
-	{cluster.DefaultImageSetting, "", "image of the jobs that name none, or host for the nodes' own programs", nil},
+	{api.DefaultImageSetting, "", "image of the jobs that name none, or host for the nodes' own programs", nil},
+	{
+		api.RepairDelaySetting, maintenance.DefaultRepairDelay.String(),
+		"down time after which a storage node's copies are made again", validateDuration,
+	},
+	{api.RepairBandwidthSetting, "0", "bytes per second for repair and drains; 0 follows the node count", validateSize},
+	{
+		api.ScrubIntervalSetting, maintenance.DefaultScrubInterval.String(),
+		"period in which a storage node verifies all its bytes", validateDuration,
+	},
+}
+
+func validateDuration(value string) error {
+	if duration, err := api.ParseDuration(value); err != nil || duration <= 0 {
+		return errors.New("expected a positive duration such as 90s, 30m, 12h or 2d")
+	}
+	return nil
+}
+
+func validateSize(value string) error {
+	// ParseBytes drops commas, so it would read "1,5GiB" as 15 GiB.
+	if _, err := humanize.ParseBytes(value); err != nil || strings.Contains(value, ",") {
+		return errors.New("expected a size such as 500MB")
+	}
+	return nil
 }
 
 func (h *handler) listSettingRoutes() []route {
@@ -54,7 +83,7 @@ func (h *handler) setSetting(c *call, request *api.SettingValue) (*api.Setting, 
 }
 
 func (h *handler) applySetting(c *call, definition *settingDefinition, value string) error {
-	if definition.name == cluster.DefaultImageSetting {
+	if definition.name == api.DefaultImageSetting {
 		return h.images.SetDefault(c.Context(), c.user, value)
 	}
 	if value != "" {

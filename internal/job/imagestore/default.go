@@ -30,7 +30,7 @@ func (s *Store) SetDefault(ctx context.Context, user *clusterpb.User, text strin
 	if err != nil {
 		return err
 	}
-	setting := &clusterpb.OperatorSetting{Name: cluster.DefaultImageSetting}
+	setting := &clusterpb.OperatorSetting{Name: api.DefaultImageSetting}
 	setting.Version = clusterMap.GetSetting(setting.Name).GetVersion()
 	if text != "" {
 		if setting.Image, err = s.copyImage(invocation.WithoutAttempt(ctx), user, text, setting.Version); err != nil {
@@ -73,7 +73,7 @@ func (s *Store) copyImage(ctx context.Context, user *clusterpb.User, text string
 }
 
 func (s *Store) deleteReplacedCopies(ctx context.Context) error {
-	setting := s.objects.Member.GetMap().GetSetting(cluster.DefaultImageSetting)
+	setting := s.objects.Member.GetMap().GetSetting(api.DefaultImageSetting)
 	copies, err := s.listObjects(ctx, defaultBucket, "")
 	for _, stored := range copies {
 		if stored.Key < formatCopyPrefix(setting.GetVersion()) && stored.Key != setting.GetImage().GetKey() {
