@@ -63,3 +63,11 @@ func (s *Service) checkPinnedImages(ctx context.Context, plan *jobpb.Plan) error
 
 // formatImage returns the reference of the job's image, as its submitter writes it.
 func formatImage(plan *jobpb.Plan) string { return imagestore.FormatReference(jobplan.GetImage(plan)) }
+
+// formatStoredImage is formatImage, but empty for the host.
+func formatStoredImage(plan *jobpb.Plan) string {
+	if jobplan.GetImage(plan) == nil {
+		return ""
+	}
+	return formatImage(plan)
+}

@@ -36,7 +36,7 @@ func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Pro
 	}
 	plan := getProvenancePlan(record.Plan)
 	provenance.Init, provenance.Environment, provenance.Sidecars = plan.Init, plan.Environment, listSidecars(plan)
-	provenance.Image = formatImage(plan)
+	provenance.Image = formatStoredImage(plan)
 	provenance.SplitBytes, provenance.RecordLines = plan.PieceSize, int(plan.RecordLineCount)
 	provenance.SplitFormat, provenance.NoHeader = api.SplitFormat(plan.SplitFormat), plan.SplitLacksHeader
 	for _, summary := range plan.AssetSummaries {
