@@ -7,7 +7,7 @@ import (
 	"io"
 	"sync/atomic"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 )
 
 const (
@@ -16,7 +16,7 @@ const (
 	maxArchiveBytes = MaxContentBytes + MaxEntryCount*(16<<10)
 )
 
-// decoder decompresses and hashes a stream ahead of its consumer, in other goroutines.
+// decoder decompresses and hashes a stream ahead of its consumer, in another goroutine.
 type decoder struct {
 	source sourceReader
 	// hash and err may be read once chunks has been closed.
@@ -28,7 +28,7 @@ type decoder struct {
 	current *bytes.Buffer
 }
 
-// sourceReader records the error of its reader, which zstd may replace.
+// sourceReader records the error of its reader, which S2 may replace.
 type sourceReader struct {
 	reader io.Reader
 	err    atomic.Pointer[error]
@@ -42,7 +42,7 @@ func (s *sourceReader) Read(data []byte) (int, error) {
 	return count, err
 }
 
-func startDecoder(source io.Reader) (*decoder, error) {
+func startDecoder(source io.Reader) *decoder {
 	d := &decoder{
 		source: sourceReader{reader: source}, hash: sha256.New(), current: &bytes.Buffer{}, stopped: make(chan struct{}),
 		chunks: make(chan *bytes.Buffer, readAheadChunkCount+1), unused: make(chan *bytes.Buffer, readAheadChunkCount+1),
@@ -50,19 +50,15 @@ func startDecoder(source io.Reader) (*decoder, error) {
 	for range readAheadChunkCount {
 		d.unused <- &bytes.Buffer{}
 	}
-	decompressor, err := zstd.NewReader(&d.source, zstd.WithDecoderMaxWindow(windowSize), zstd.WithDecoderLowmem(false))
-	if err != nil {
-		return nil, err
-	}
+	decompressor := s2.NewReader(&d.source, s2.ReaderMaxBlockSize(chunkSize))
 	go func() {
 		defer close(d.chunks)
-		defer decompressor.Close()
 		d.err = d.decodeChunks(io.LimitReader(decompressor, maxArchiveBytes))
 		if err := d.source.err.Load(); err != nil {
 			d.err = *err
 		}
 	}()
-	return d, nil
+	return d
 }
 
 func (d *decoder) decodeChunks(archive io.Reader) error {

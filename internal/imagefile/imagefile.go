@@ -1,6 +1,6 @@
 // Package imagefile defines the stored form of an image: one flattened file tree and its configuration.
 //
-// The stream is a zstd-compressed tar archive. Its first member is config.json, and the others lie below root/, in depth-first
+// The stream is an S2-compressed tar archive. Its first member is config.json, and the others lie below root/, in depth-first
 // order, with the names of one directory sorted bytewise. The digest is the SHA-256 of the uncompressed archive.
 //
 // Writer and Reader enforce the same invariants, so a consumer may create the entries in order and never leaves its directory:

@@ -11,7 +11,7 @@ import (
 	"testing"
 	"testing/iotest"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 	"github.com/stretchr/testify/require"
 )
 
@@ -100,10 +100,14 @@ func TestVerifyRejectsInvalidEntries(t *testing.T) {
 			require.NoError(t, writer.WriteHeader(&header))
 		}
 		require.NoError(t, writer.Close())
+		var stored bytes.Buffer
+		encoder := s2.NewWriter(&stored, s2.WriterSnappyCompat())
+		require.NoError(t, errors.Join(encoder.EncodeBuffer(archive.Bytes()), encoder.Close()))
 		sum := sha256.New()
 		sum.Write(archive.Bytes())
-		_, err = Verify(bytes.NewReader(zstd.EncodeTo(nil, archive.Bytes())), formatDigest(sum))
+		_, err = Verify(&stored, formatDigest(sum))
 		require.ErrorIs(t, err, ErrInvalid, name)
+		require.Regexp(t, "entry|path|member|link", err.Error(), name)
 	}
 }
 

@@ -24,10 +24,7 @@ type Reader struct {
 
 // NewReader reads the configuration of the image that is expected to have digest. The caller must close the Reader.
 func NewReader(source io.Reader, digest string) (*Reader, error) {
-	stream, err := startDecoder(source)
-	if err != nil {
-		return nil, err
-	}
+	stream := startDecoder(source)
 	r := &Reader{digest: digest, stream: stream, archive: tar.NewReader(stream)}
 	if err := r.readConfig(); err != nil {
 		r.Close()

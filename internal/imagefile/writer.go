@@ -11,18 +11,15 @@ import (
 	"io"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
+	"github.com/klauspost/compress/s2"
 )
 
-const (
-	// windowSize bounds the memory of a decoder.
-	windowSize = 8 << 20
-	chunkSize  = 1 << 20
-)
+// chunkSize is also the largest S2 block. See journal/image-store.md for the choice of S2.
+const chunkSize = 1 << 20
 
 // Writer writes an image. Equal configurations and entries give equal digests.
 type Writer struct {
-	encoder   *zstd.Encoder
+	encoder   *s2.Writer
 	hash      hash.Hash
 	buffered  *bufio.Writer
 	archive   *tar.Writer
@@ -42,9 +39,8 @@ func NewWriter(output io.Writer, config Config) (*Writer, error) {
 		return nil, newInvalidError("its configuration has %d bytes and the limit is %d", len(encoded), maxConfigBytes)
 	}
 	w := &Writer{hash: sha256.New(), validator: newValidator(&config)}
-	if w.encoder, err = zstd.NewWriter(output, zstd.WithWindowSize(windowSize)); err != nil {
-		return nil, err
-	}
+	// Without concurrency the encoder starts no goroutine, so a Writer that fails needs no cleanup.
+	w.encoder = s2.NewWriter(output, s2.WriterBlockSize(chunkSize), s2.WriterConcurrency(1))
 	w.buffered = bufio.NewWriterSize(io.MultiWriter(w.hash, w.encoder), chunkSize)
 	w.archive = tar.NewWriter(w.buffered)
 	header := &tar.Header{Name: configMemberName, Size: int64(len(encoded)), Mode: 0o644, Format: tar.FormatGNU}
