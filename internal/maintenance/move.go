@@ -1,8 +1,6 @@
 package maintenance
 
 import (
-	"github.com/mobula-store/mobula/internal/object"
-
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 

@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // newFixtureWithKeptCopiesInEast undoes a write that east has confirmed alone, and adds west again.
@@ -83,19 +85,36 @@ func TestSiteRemovalReturnsAfterItsVotersHaveLeft(t *testing.T) {
 	require.NotContains(t, voterSites, "west")
 }
 
-func TestForcedRemovalSuspendsAKeyWhoseRevocationItUndoes(t *testing.T) {
-	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
-	key, west := f.CreateUser("alice"), f.GetGateway("west").Objects
+// revokeKeyAndLoseEast leaves only the nodes of west, which have missed the revocation.
+func (f *fixture) revokeKeyAndLoseEast(id string) {
 	f.Links.SetCuts(link.Direction{From: "east", To: "west"}, link.Direction{From: "west", To: "east"},
 		link.Direction{From: "witness", To: "west"}, link.Direction{From: "west", To: "witness"})
 	f.waitUntil(func(c *assert.CollectT) {
-		assert.Contains(c, []rpc.Code{rpc.OK, rpc.Absent}, rpc.GetCode(f.objects.Member.RevokeAccessKey(f.ctx, key.Id)))
+		assert.Contains(c, []rpc.Code{rpc.OK, rpc.Absent}, rpc.GetCode(f.objects.Member.RevokeAccessKey(f.ctx, id)))
 	})
 	for _, name := range f.ListNodeNames() {
 		if f.GetConfig(name).Site != "west" {
 			f.KillNode(name)
 		}
 	}
+}
+
+func TestKnownBugSurvivorAcceptsAKeyWhoseRevocationItHasMissed(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	_, err := f.client.AddAccessKey(f.ctx, "")
+	require.NoError(t, err)
+	f.revokeKeyAndLoseEast(f.AccessKey)
+	var violation error
+	if _, err := f.newClient(f.WestURL).RemoveSite(f.ctx, "east", api.ChangeRequest{Force: true}); err == nil {
+		violation = errors.New("a revoked key has planned a forced removal")
+	}
+	testenv.ExpectBug(t, "N440", violation)
+}
+
+func TestForcedRemovalSuspendsAKeyWhoseRevocationItUndoes(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	key, west := f.CreateUser("alice"), f.GetGateway("west").Objects
+	f.revokeKeyAndLoseEast(key.Id)
 	administrator, request := topology.NewAdministrator(west), &api.ChangeRequest{Force: true}
 	f.waitUntil(func(c *assert.CollectT) {
 		plan, err := administrator.RemoveSite(f.ctx, "east", request)

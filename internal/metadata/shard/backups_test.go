@@ -186,3 +186,29 @@ func TestEndOfJobsDropsOnlyEarlierIntermediateOutputs(t *testing.T) {
 	require.Equal(t, []uint64{1, f.index}, f.listLinkedBlobs())
 	require.Zero(t, f.runCleanup(f.index))
 }
+
+// BenchmarkOverwriteWithBackup reports the time for one overwrite, including its share of the commit.
+func BenchmarkOverwriteWithBackup(b *testing.B) {
+	const batchSize = 256
+	for _, name := range []string{"no-backup", "unlisted", "listed"} {
+		b.Run(name, func(b *testing.B) {
+			f := &backupFixture{testReplica: newTestReplica(b), bucket: &metadatapb.BucketRef{Id: testBucketID, Generation: 1}}
+			putObjects := func() {
+				for index := range b.N {
+					if f.putObject(fmt.Sprint("runs/2027/sample-", index)); index%batchSize == 0 {
+						f.commitBatch()
+					}
+				}
+			}
+			if name == "unlisted" {
+				f.beginBackup(1)
+			}
+			if putObjects(); name == "listed" {
+				f.beginBackup(1)
+			}
+			b.ReportAllocs()
+			b.ResetTimer()
+			putObjects()
+		})
+	}
+}

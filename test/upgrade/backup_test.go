@@ -1,0 +1,53 @@
+package upgrade
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/test/harness"
+)
+
+func TestBackupOfAReleaseRestores(t *testing.T) {
+	runForEachRelease(t, func(t *testing.T, r release) {
+		if r.version == 1 {
+			return // It has no backups.
+		}
+		c, ctx, directory := writeContents(t, startReleaseCluster(t, r)), t.Context(), t.TempDir()
+		runAdmin := func(binary string, arguments ...string) {
+			output, err := c.NewCommand(east, binary, append([]string{"admin"}, arguments...)...).CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		}
+		c.startRunningJob()
+		runAdmin(c.Options.Binary, "backup", directory)
+		require.NoError(t, c.Down(ctx))
+		startCurrentBinary(c.Cluster)
+		var metadataNodes []string
+		for _, node := range c.Status.Nodes {
+			if node.HasRole("metadata") {
+				metadataNodes = append(metadataNodes, node.Name)
+			}
+		}
+		require.NoError(t, c.Kill(ctx, metadataNodes...))
+		for _, name := range metadataNodes {
+			require.NoError(t, os.RemoveAll(c.GetDataDirectory(name)))
+		}
+		require.NoError(t, c.Start(ctx, metadataNodes...))
+
+		runAdmin(harness.Binary, "restore", directory)
+		runAdmin(harness.Binary, "key", "resume", "--all")
+		harness.RequireObjects(t, c.West, c.objects)
+		c.completeUpload(c.openUpload, c.firstPart)
+		c.requireVersions()
+		c.requireGrants()
+		harness.WaitUntil(t, func(t *assert.CollectT) {
+			status, err := c.East.GetJobStatus(ctx, c.runningJob)
+			require.NoError(t, err)
+			assert.NotEqual(t, api.JobRunning, status.State)
+		})
+		runAdmin(harness.Binary, "fsck", "--verify")
+	})
+}
