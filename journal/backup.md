@@ -91,6 +91,6 @@ It found two faults that small tests could not show.
 
 Chunks travel one at a time for each group, so a round trip and the JSON coding bound both directions. Groups run in parallel, and that was not measured at this size.
 
-## Not covered
+## Bytes
 
-A backup does not retain bytes. A copy that was deleted after it is gone, and fsck reports its record.
+This design retained none. [complete-backups.md](complete-backups.md) adds that.
