@@ -24,3 +24,40 @@ that needs a capability for each task, checked by the shards and stores.
 
 **One metadata client.** A shard expires every writer of a live node but the one that the node reports. The resolver and the topology controller each had a
 client of their own, so theirs were expired at the next check, with any write in progress. They now share the node's.
+
+## A storage node's key (K34)
+
+The split above kept users and Raft from storage nodes, but their one shared key could still delete any object: through `blob.DeleteCopies`,
+through any shard command, or by storing other bytes under a copy's ID. These nodes run users' code.
+
+Methods were open unless marked, and each new one had to remember that. They are now closed unless marked. These are all that a storage node can call:
+
+| Methods | Limit |
+| --- | --- |
+| `cluster.Propose`, `ReadMap`, `Watch`, `ReadTopology`, `consensus.marks` | Its own registration, and no credentials. Only these remain for a removed node |
+| `cluster.Heartbeat`, `maintenance.Callback`, `job.JoinAssetTree` | They act for the caller's ID, which its certificate proves |
+| `blob.Read*`, `CheckCopies`, the leases, `metadata.Lookup`, `Scan`, `job.ReadAsset`, `RunPiece`, `maintenance.ReportDamage` | They change no object |
+| `blob.Put`, `WriteChunk`, `Commit`, `Compose`, `Replicate` | They replace no copy |
+| `metadata.Propose` | Its own writer's progress, staged files, the replacement of its own copy, and the expiry of an unregistered writer |
+
+A list of operations was not enough. Following each permitted one found four more ways to lose a confirmed write:
+
+- A command may name any writer. With a gateway's writer and a progress that opens an old sequence again, a staged file gets the copies of
+  a user's object, and its deletion queues them. The shard now ties a writer to its node, and never reopens a sequence.
+- A result carries its writer's progress through the scheduler, with a node that the agent chose. It could decide a gateway's open sequence, whose
+  PUT would then succeed without a record. The scheduler now compares that node with the session's.
+- A resolution aborts any staged write, also a confirmed one. Storage nodes may send none, so they no longer use parallel commit. A small staged
+  file costs one more round trip between the sites, after its task has freed its slot.
+- A check that a copy is absent is not atomic with a replication whose source the caller controls. So a store also refuses two callers that create one ID at once.
+  Putting the node's ID into each writer ID would have needed no table, but would have left too few random bits.
+
+| Option for the identity | Result |
+| --- | --- |
+| Each node generates a key, and the map trusts the first that it sees | Rejected. A node must be able to return under its name with an empty disk |
+| Refuse the shared key in version 4 | Rejected. An upgraded cluster would have no storage node until 1,200 certificates are distributed |
+| An own certificate from the CA, and the shared one until it is revoked | Chosen. A running node picks up its own, so the step needs no restart |
+
+A shared key has all of the limits above, but can claim another storage node's ID, and so move that node's copies to nodes that do not hold them.
+With its own key a node can still read everything, lose its own copies, and report wrong results for its tasks.
+
+Revocation was checked only in the handshake (N379). Each node now checks its open connections to storage nodes every 2 s.

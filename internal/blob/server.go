@@ -23,11 +23,12 @@ const (
 )
 
 type server struct {
-	store    *Store
-	client   *Client
-	uploads  *leaseTable[*upload]
-	readers  *leaseTable[*largeCopy]
-	refusals *refusalTable
+	store     *Store
+	client    *Client
+	uploads   *leaseTable[*upload]
+	readers   *leaseTable[*largeCopy]
+	refusals  *refusalTable
+	creations creationTable
 
 	readSlots, replicationSlots chan struct{}
 	chunkCount, commitCount     atomic.Int32
@@ -44,6 +45,7 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads
 		uploads:          newLeaseTable[*upload](store.tuning.leaseTimeout),
 		readers:          newLeaseTable[*largeCopy](store.tuning.leaseTimeout),
 		refusals:         newRefusalTable(maxRefusalCount),
+		creations:        creationTable{creations: map[key]creation{}},
 		readSlots:        make(chan struct{}, maxConcurrentReads),
 		replicationSlots: make(chan struct{}, maxConcurrentReplications),
 	}
@@ -54,15 +56,21 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads
 	readBulkMethod.Handle(transport, s.handleRead)
 	rangesMethod.Handle(transport, s.handleRanges)
 	checkMethod.Handle(transport, s.handleCheck)
-	handleCommand(transport, commitMethod, s.handleCommit)
+	commitMethod.Handle(transport, func(ctx context.Context, from rpc.NodeID, request *blobpb.CommitRequest) (*rpc.Empty, error) {
+		return &rpc.Empty{}, s.createCopy(ctx, from, request.Id, request.Checksum, func() error { return s.handleCommit(request) })
+	})
 	handleCommand(transport, renewMethod, s.handleRenew)
 	handleCommand(transport, releaseMethod, s.handleRelease)
-	handleCommand(transport, replicateMethod, func(ctx context.Context, request *blobpb.ReplicateRequest) error {
-		return store.runUnlessStalled(ctx, func(ctx context.Context) error { return s.handleReplicate(ctx, request) })
+	replicateMethod.Handle(transport, func(ctx context.Context, from rpc.NodeID, request *blobpb.ReplicateRequest) (*rpc.Empty, error) {
+		return &rpc.Empty{}, store.runUnlessStalled(ctx, func(ctx context.Context) error {
+			return s.createCopy(ctx, from, request.Id, request.Source.GetChecksum(), func() error { return s.handleReplicate(ctx, request) })
+		})
 	})
-	handleCommand(transport, composeMethod, func(ctx context.Context, request *blobpb.ComposeRequest) error {
-		return store.runUnlessStalled(ctx, func(ctx context.Context) error {
-			return store.compose(ctx, request.Id, request.Sources, request.Checksum, request.Label)
+	composeMethod.Handle(transport, func(ctx context.Context, from rpc.NodeID, request *blobpb.ComposeRequest) (*rpc.Empty, error) {
+		return &rpc.Empty{}, store.runUnlessStalled(ctx, func(ctx context.Context) error {
+			return s.createCopy(ctx, from, request.Id, request.Checksum, func() error {
+				return store.compose(ctx, request.Id, request.Sources, request.Checksum, request.Label)
+			})
 		})
 	})
 	handleCommand(transport, deleteMethod, func(_ context.Context, request *blobpb.DeleteRequest) error {
@@ -83,14 +91,14 @@ func handleCommand[Request any](transport *rpc.Transport, method *rpc.Method[Req
 	})
 }
 
-func (s *server) handlePut(_ rpc.NodeID, request *blobpb.PutRequest, reply func(*blobpb.BatchResponse, error)) {
+func (s *server) handlePut(from rpc.NodeID, request *blobpb.PutRequest, reply func(*blobpb.BatchResponse, error)) {
 	if len(request.Copies) == 0 {
 		reply(nil, rpc.Errorf(rpc.Invalid, "the request has no copies"))
 		return
 	}
 	response := &blobpb.BatchResponse{Results: make([]*blobpb.Result, len(request.Copies))}
 	var doneCount atomic.Int32
-	s.store.startPuts(request.Copies, func(index int, err error) {
+	s.startPuts(from, request.Copies, func(index int, err error) {
 		response.Results[index] = encodeResult(nil, err)
 		if err == nil {
 			response.Results[index].Incarnation = s.refusals.getAcknowledgement(makeKey(request.Copies[index].Id))
@@ -122,7 +130,7 @@ func (s *server) handleChunk(_ context.Context, _ rpc.NodeID, request *blobpb.Ch
 	return &blobpb.ChunkResponse{Congested: s.chunkCount.Load() > congestedChunkCount}, err
 }
 
-func (s *server) handleCommit(_ context.Context, request *blobpb.CommitRequest) error {
+func (s *server) handleCommit(request *blobpb.CommitRequest) error {
 	s.commitCount.Add(1)
 	defer s.commitCount.Add(-1)
 	if request.Size == 0 {

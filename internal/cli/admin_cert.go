@@ -23,13 +23,21 @@ func newCertificateCommand() *cobra.Command {
 	renew.Long = "Renew the CA, node, control and gateway certificates. The directory must hold ca.key. The keys stay the same.\n" +
 		"Copy the .crt files to the nodes, in any order; running nodes use them without a restart."
 	renew.Example = "  mobula admin cert renew --dir /etc/mobula"
-	rotate := newCertificateSubcommand("rotate-node", "Replace the storage nodes' key", func(directory string, _ []string) error { return pki.RotateNodeKey(directory) })
-	rotate.Long = "Replace node.key and node.crt. Copy both to every storage node, and then run 'revoke-node'. Until then the old key stays valid."
-	revoke := newCertificateSubcommand("revoke-node", "Revoke the storage nodes' earlier keys", func(directory string, _ []string) error { return pki.RevokeNodeKeys(directory) })
-	revoke.Long = "Rewrite ca.crt so that it refuses the keys that 'rotate-node' has replaced.\n" +
-		"Copy it to every node, and restart the nodes one at a time to close the open connections."
+	issueNode := newCertificateSubcommand("issue-node NAME...", "Issue each storage node's own certificate", pki.IssueNodes)
+	issueNode.Args = cobra.MinimumNArgs(1)
+	issueNode.Long = "Write node-NAME.crt and node-NAME.key, unless a valid pair exists. Copy both to that node only.\n" +
+		"A running node uses them for its next connections, in place of the shared node.crt."
+	issueNode.Example = "  mobula admin cert issue-node --dir /etc/mobula east-storage-{1..600}"
+	rotate := newCertificateSubcommand("rotate-node", "Replace the storage nodes' shared key",
+		func(directory string, _ []string) error { return pki.RotateNodeKey(directory) })
+	rotate.Long = "Replace node.key and node.crt. Copy both to each storage node that has no certificate of its own, and then run 'revoke-node'.\n" +
+		"Until then the old key stays valid."
+	revoke := newCertificateSubcommand("revoke-node [NAME...]", "Revoke storage nodes' own keys, or the earlier shared keys", pki.RevokeNodeKeys)
+	revoke.Args = cobra.ArbitraryArgs
+	revoke.Long = "Rewrite ca.crt so that it refuses the keys of the named nodes or, without names, the keys that 'rotate-node' has replaced.\n" +
+		"Copy it to every node. Each closes the connections of those keys within seconds."
 	list := newCertificateSubcommand("ls", "List the certificates and their expiry", func(string, []string) error { return nil })
-	return newGroupCommand("cert", "Issue and renew certificates in a configuration directory", issue, issueControl, renew, rotate, revoke, list)
+	return newGroupCommand("cert", "Issue and renew certificates in a configuration directory", issue, issueControl, issueNode, renew, rotate, revoke, list)
 }
 
 // newCertificateSubcommand returns a command that calls change and then lists the certificates.

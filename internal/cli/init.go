@@ -64,7 +64,8 @@ func newInitCommand() *cobra.Command {
 			gatewayAdvice = "Copy gateway.crt and gateway.key to the gateways. Clients trust them with AWS_CA_BUNDLE set to a copy of ca.crt."
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
-			"Wrote the configuration of cluster %s to %s.\nCopy %s and ca.crt to every node, and node.crt and node.key to those that only store.\n"+
+			"Wrote the configuration of cluster %s to %s.\nCopy %s and ca.crt to every node.\n"+
+				"Give each node that only stores its own certificate: see 'mobula admin cert issue-node --help'.\n"+
 				"Copy control.crt and control.key to the other nodes, and secrets.key to the gateways only.\n"+
 				"Copy %s to the metadata nodes, which need it at their first start.\n%s\n"+
 				"Once the nodes run, source %s, set MOBULA_ENDPOINTS to a gateway's URL and run 'mobula admin status'.\n",

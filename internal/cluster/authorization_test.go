@@ -31,20 +31,21 @@ func TestStorageCertificatePermitsNoControlCall(t *testing.T) {
 		return callByName[clusterpb.ProposeRequest, clusterpb.ProposeResponse](ctx, from, replica, "cluster.Propose", &clusterpb.ProposeRequest{Command: command, Cursor: cursor})
 	}
 	newRegistration := func(name string, role clusterpb.Role) *clusterpb.Command {
-		node := &clusterpb.Node{Name: name, Site: clustertest.East, Address: "other.invalid:1", Roles: []clusterpb.Role{role}}
+		node := &clusterpb.Node{Name: name, Site: clustertest.East, Address: storage.Member.GetMap().GetNode(storage.ID).Address, Roles: []clusterpb.Role{role}}
 		return &clusterpb.Command{Id: []byte(name), Operation: &clusterpb.Command_RegisterNode{RegisterNode: node}}
 	}
-	withInitialRows := newRegistration("new", clusterpb.Role_ROLE_STORAGE)
+	withInitialRows := newRegistration("east-storage-1", clusterpb.Role_ROLE_STORAGE)
 	withInitialRows.InitialRows = []*clusterpb.Row{{}}
 	_, _, createUserErr := storage.Member.CreateUser(ctx, "new", true)
 	_, addKeyErr := storage.Member.AddAccessKey(ctx, cluster.AdministratorID)
 	for name, err := range map[string]error{
 		"create a user":            createUserErr,
 		"add a key":                addKeyErr,
-		"register as a gateway":    propose(newRegistration("new", clusterpb.Role_ROLE_GATEWAY), nil),
+		"register as a gateway":    propose(newRegistration("east-storage-1", clusterpb.Role_ROLE_GATEWAY), nil),
 		"take a gateway's name":    propose(newRegistration("east-gateway-1", clusterpb.Role_ROLE_STORAGE), nil),
+		"register another node":    propose(newRegistration("west-storage-1", clusterpb.Role_ROLE_STORAGE), nil),
 		"send initial rows":        propose(withInitialRows, nil),
-		"read keys with a command": propose(newRegistration("new", clusterpb.Role_ROLE_STORAGE), withCredentials),
+		"read keys with a command": propose(newRegistration("east-storage-1", clusterpb.Role_ROLE_STORAGE), withCredentials),
 		"read keys":                callByName[clusterpb.MapCursor, clusterpb.MapDelta](ctx, from, replica, "cluster.ReadMap", withCredentials),
 		"watch keys":               callByName[clusterpb.WatchRequest, clusterpb.WatchResponse](ctx, from, replica, "cluster.Watch", &clusterpb.WatchRequest{Map: withCredentials}),
 		"send a Raft packet":       callByName[consensuspb.Packet, rpc.Empty](ctx, from, replica, "consensus.packet", &consensuspb.Packet{}),
@@ -54,5 +55,5 @@ func TestStorageCertificatePermitsNoControlCall(t *testing.T) {
 	} {
 		require.Equal(t, rpc.Denied, rpc.GetCode(err), "%s: %v", name, err)
 	}
-	require.NoError(t, propose(newRegistration("new", clusterpb.Role_ROLE_STORAGE), nil))
+	require.NoError(t, propose(newRegistration("east-storage-1", clusterpb.Role_ROLE_STORAGE), nil))
 }

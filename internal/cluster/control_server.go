@@ -20,11 +20,11 @@ import (
 )
 
 var (
-	proposeMethod   = rpc.NewMethod[clusterpb.ProposeRequest, clusterpb.ProposeResponse]("cluster.Propose", rpc.Control)
-	readMapMethod   = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadMap", rpc.Control)
-	watchMethod     = rpc.NewMethod[clusterpb.WatchRequest, clusterpb.WatchResponse]("cluster.Watch", rpc.Control).WithoutPings()
-	heartbeatMethod = rpc.NewMethod[clusterpb.Heartbeat, clusterpb.HeartbeatResponse]("cluster.Heartbeat", rpc.Control)
-	reportMethod    = rpc.NewMethod[clusterpb.LivenessCursor, clusterpb.LivenessDelta]("cluster.Report", rpc.Control).ForControlPlane()
+	proposeMethod   = rpc.NewMethod[clusterpb.ProposeRequest, clusterpb.ProposeResponse]("cluster.Propose", rpc.Control).ForJoiningNodes()
+	readMapMethod   = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadMap", rpc.Control).ForJoiningNodes()
+	watchMethod     = rpc.NewMethod[clusterpb.WatchRequest, clusterpb.WatchResponse]("cluster.Watch", rpc.Control).ForJoiningNodes().WithoutPings()
+	heartbeatMethod = rpc.NewMethod[clusterpb.Heartbeat, clusterpb.HeartbeatResponse]("cluster.Heartbeat", rpc.Control).ForStorageNodes()
+	reportMethod    = rpc.NewMethod[clusterpb.LivenessCursor, clusterpb.LivenessDelta]("cluster.Report", rpc.Control)
 )
 
 const (
@@ -132,11 +132,11 @@ func (s *ControlServer) getGroup() (*consensus.Group, error) {
 	return nil, rpc.Errorf(rpc.NotReady, "node %s has no replica of the control group", s.member.self.Name)
 }
 
-func (s *ControlServer) handlePropose(ctx context.Context, _ rpc.NodeID, request *clusterpb.ProposeRequest) (*clusterpb.ProposeResponse, error) {
+func (s *ControlServer) handlePropose(ctx context.Context, from rpc.NodeID, request *clusterpb.ProposeRequest) (*clusterpb.ProposeResponse, error) {
 	if request.Command == nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the request has no command")
 	}
-	if err := cmp.Or(authorizeCommand(ctx, s.machine.getMap(), request.Command), authorizeCursor(ctx, request.Cursor)); err != nil {
+	if err := cmp.Or(authorizeCommand(ctx, s.machine.getMap(), from, request.Command), authorizeCursor(ctx, request.Cursor)); err != nil {
 		return nil, err
 	}
 	outcome, err := s.propose(ctx, request.Command)

@@ -32,7 +32,7 @@ const (
 	maxAskedPeerCount = 16
 )
 
-var readTopologyMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadTopology", rpc.Control)
+var readTopologyMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadTopology", rpc.Control).ForJoiningNodes()
 
 // GetTopology returns the map with the newest settings, groups and metadata nodes that this node has seen. It may lack other rows.
 func (m *Member) GetTopology() *Map {
@@ -110,7 +110,10 @@ func (m *Member) updateHistory(topology *Map) {
 
 func (m *Member) setPeer(node *clusterpb.Node) {
 	if id := rpc.NodeID(node.Id); id != m.id {
-		m.transport.SetPeer(rpc.Peer{ID: id, Name: node.Name, Site: node.Site, Address: node.Address, IsControlPlane: IsControlPlane(node.Roles)})
+		m.transport.SetPeer(rpc.Peer{
+			ID: id, Name: node.Name, Site: node.Site, Address: node.Address,
+			IsControlPlane: IsControlPlane(node.Roles), IsRemoved: node.State == clusterpb.NodeState_NODE_STATE_REMOVED,
+		})
 	}
 }
 

@@ -14,9 +14,9 @@ import (
 
 var (
 	// offerKnownMapMethod returns the latest version that the host has. It ignores an offer without rows.
-	offerKnownMapMethod = rpc.NewMethod[clusterpb.MapDelta, clusterpb.MapCursor]("cluster.OfferKnownMap", rpc.Bulk).ForControlPlane()
+	offerKnownMapMethod = rpc.NewMethod[clusterpb.MapDelta, clusterpb.MapCursor]("cluster.OfferKnownMap", rpc.Bulk)
 	// readKnownMapMethod returns the latest offer if it follows the cursor.
-	readKnownMapMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadKnownMap", rpc.Bulk).ForControlPlane()
+	readKnownMapMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadKnownMap", rpc.Bulk)
 )
 
 // latestMap keeps the delta with the highest version. It is safe for concurrent use.

@@ -6,4 +6,4 @@ import (
 )
 
 // ListProgramsMethod returns the programs behind NodeStatus.ProgramsDigest.
-var ListProgramsMethod = rpc.NewMethod[rpc.Empty, clusterpb.ProgramList]("cluster.ListPrograms", rpc.Data).ForControlPlane()
+var ListProgramsMethod = rpc.NewMethod[rpc.Empty, clusterpb.ProgramList]("cluster.ListPrograms", rpc.Data)

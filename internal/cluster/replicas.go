@@ -13,8 +13,8 @@ import (
 )
 
 var (
-	inspectMethod = rpc.NewMethod[clusterpb.InspectRequest, clusterpb.HostReport]("cluster.Inspect", rpc.Control).ForControlPlane()
-	promoteMethod = rpc.NewMethod[clusterpb.PromoteRequest, rpc.Empty]("cluster.Promote", rpc.Control).ForControlPlane()
+	inspectMethod = rpc.NewMethod[clusterpb.InspectRequest, clusterpb.HostReport]("cluster.Inspect", rpc.Control)
+	promoteMethod = rpc.NewMethod[clusterpb.PromoteRequest, rpc.Empty]("cluster.Promote", rpc.Control)
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 const tombstonePrefix = "d"
 
 // readTombstoneMethod fails with Absent if the bucket's ID has no tombstone.
-var readTombstoneMethod = rpc.NewMethod[clusterpb.Bucket, rpc.Empty]("cluster.ReadTombstone", rpc.Control).ForControlPlane()
+var readTombstoneMethod = rpc.NewMethod[clusterpb.Bucket, rpc.Empty]("cluster.ReadTombstone", rpc.Control)
 
 // writeTombstone does nothing unless command has deleted a bucket. rows are those of command.
 func writeTombstone(batch *pebble.Batch, command *clusterpb.Command, rows []*clusterpb.Row) error {

@@ -23,7 +23,7 @@ const peerApplyTimeout = 5 * time.Second
 var errLoadRejected = errors.New("the state machine rejects an undamaged database")
 
 // confirmAppliedMethod succeeds if the host's replica of the mark's group is in service, and its database includes the mark's index, in its epoch.
-var confirmAppliedMethod = rpc.NewMethod[consensuspb.Mark, rpc.Empty]("consensus.confirmApplied", rpc.Control).ForControlPlane()
+var confirmAppliedMethod = rpc.NewMethod[consensuspb.Mark, rpc.Empty]("consensus.confirmApplied", rpc.Control)
 
 func (h *Host) confirmApplied(_ context.Context, _ rpc.NodeID, entry *consensuspb.Mark) (*rpc.Empty, error) {
 	if g := h.getGroup(GroupID(entry.Group)); g != nil && g.GetStatus().Failure == nil && GetEpoch(g.GetStatus().Term) >= GetEpoch(entry.Term) && g.store.appliedIndex.Load() >= entry.Index {

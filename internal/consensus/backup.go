@@ -29,9 +29,9 @@ const (
 
 // The steps of a backup, in order. All go to the node that led the group at the first.
 var (
-	BeginBackupMethod   = rpc.NewMethod[consensuspb.BackupRequest, consensuspb.BackupState]("consensus.beginBackup", rpc.Control).ForControlPlane()
-	ConfirmBackupMethod = rpc.NewMethod[consensuspb.BackupRequest, rpc.Empty]("consensus.confirmBackup", rpc.Control).ForControlPlane()
-	ReadBackupMethod    = rpc.NewMethod[consensuspb.BackupRequest, consensuspb.BackupChunk]("consensus.readBackup", rpc.Bulk).ForControlPlane()
+	BeginBackupMethod   = rpc.NewMethod[consensuspb.BackupRequest, consensuspb.BackupState]("consensus.beginBackup", rpc.Control)
+	ConfirmBackupMethod = rpc.NewMethod[consensuspb.BackupRequest, rpc.Empty]("consensus.confirmBackup", rpc.Control)
+	ReadBackupMethod    = rpc.NewMethod[consensuspb.BackupRequest, consensuspb.BackupChunk]("consensus.readBackup", rpc.Bulk)
 )
 
 var getChunkEncoder = sync.OnceValues(func() (*zstd.Encoder, error) {

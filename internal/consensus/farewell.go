@@ -29,7 +29,7 @@ const (
 )
 
 // farewellMethod carries an envelope with a farewell. Unlike a packet it is acknowledged, because no later message makes up for its loss.
-var farewellMethod = rpc.NewMethod[consensuspb.Envelope, rpc.Empty]("consensus.farewell", rpc.Control).ForControlPlane()
+var farewellMethod = rpc.NewMethod[consensuspb.Envelope, rpc.Empty]("consensus.farewell", rpc.Control)
 
 // peerFarewell is the farewell of a peer, and the incarnation that has followed it or 0.
 type peerFarewell struct {

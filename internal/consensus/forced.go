@@ -239,7 +239,7 @@ func (h *Host) ResetGroup(id GroupID) error {
 }
 
 // DeleteSupersededMethod deletes the databases that ResetGroup has kept.
-var DeleteSupersededMethod = rpc.NewMethod[rpc.Empty, rpc.Empty]("consensus.deleteSuperseded", rpc.Bulk).ForControlPlane()
+var DeleteSupersededMethod = rpc.NewMethod[rpc.Empty, rpc.Empty]("consensus.deleteSuperseded", rpc.Bulk)
 
 func (h *Host) deleteSuperseded(context.Context, rpc.NodeID, *rpc.Empty) (*rpc.Empty, error) {
 	fs := h.config.FS

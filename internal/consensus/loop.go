@@ -19,7 +19,7 @@ const (
 	packetTargetBytes = 4 << 20
 )
 
-var packetMethod = rpc.NewMethod[consensuspb.Packet, rpc.Empty]("consensus.packet", rpc.Control).ForControlPlane().Duplex()
+var packetMethod = rpc.NewMethod[consensuspb.Packet, rpc.Empty]("consensus.packet", rpc.Control).Duplex()
 
 // eventLoop drives all replicas of a host. Other goroutines use only post, call, receivePacket and receiveFarewell.
 type eventLoop struct {

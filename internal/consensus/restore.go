@@ -26,9 +26,9 @@ const (
 
 var (
 	// RestoreChunkMethod takes the chunks of a group's backup in order. Chunk 0 starts again, and the latest may be resent.
-	RestoreChunkMethod = rpc.NewMethod[consensuspb.RestoreChunk, rpc.Empty]("consensus.restoreChunk", rpc.Bulk).ForControlPlane()
+	RestoreChunkMethod = rpc.NewMethod[consensuspb.RestoreChunk, rpc.Empty]("consensus.restoreChunk", rpc.Bulk)
 	// InstallBackupMethod is Host.PromoteReplica for a suspended replica whose node has received all chunks.
-	InstallBackupMethod = rpc.NewMethod[consensuspb.InstallRequest, rpc.Empty]("consensus.installBackup", rpc.Bulk).ForControlPlane()
+	InstallBackupMethod = rpc.NewMethod[consensuspb.InstallRequest, rpc.Empty]("consensus.installBackup", rpc.Bulk)
 )
 
 var getChunkDecoder = sync.OnceValues(func() (*zstd.Decoder, error) {

@@ -32,7 +32,7 @@ const (
 	fetchRetryDelay = 500 * time.Millisecond
 )
 
-var snapshotMethod = rpc.NewMethod[consensuspb.SnapshotRequest, consensuspb.SnapshotChunk]("consensus.snapshot", rpc.Bulk).ForControlPlane()
+var snapshotMethod = rpc.NewMethod[consensuspb.SnapshotRequest, consensuspb.SnapshotChunk]("consensus.snapshot", rpc.Bulk)
 
 // scanRows passes all rows of snapshot to emit, in chunks that emit may keep.
 func scanRows(d *database, snapshot *pebble.Snapshot, emit func(rows []byte, last bool) error) error {

@@ -8,8 +8,9 @@ import (
 
 // The steps of Collect, for tests that run one of them alone.
 var (
-	DrainGarbage = drainGarbage
-	SweepMethod  = sweepMethod
+	DrainGarbage        = drainGarbage
+	DeleteGarbageMethod = deleteGarbageMethod
+	SweepMethod         = sweepMethod
 )
 
 // ReadSavedMarks returns the marks in a node's data directory, indexed by group.

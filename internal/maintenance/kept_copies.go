@@ -21,7 +21,7 @@ const (
 )
 
 // ListKeptMethod returns a page of a storage node's kept copies that no record references.
-var ListKeptMethod = rpc.NewMethod[blobpb.WriteID, maintenancepb.KeptPage]("maintenance.ListKept", rpc.Data).ForControlPlane()
+var ListKeptMethod = rpc.NewMethod[blobpb.WriteID, maintenancepb.KeptPage]("maintenance.ListKept", rpc.Data)
 
 // listKeptBlobs starts after the copy with ID after, in order of shard, writer and sequence.
 func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *blobpb.WriteID) (*maintenancepb.KeptPage, error) {

@@ -203,7 +203,7 @@ func (w *storageWorker) expireUnregisteredWriters(ctx context.Context, ids []*bl
 	}
 	for writer := range writers {
 		if len(unexplained[writer.shard]) <= maxUnregisteredCopyCount {
-			expired, err = true, cmp.Or(err, w.objects.Metadata.ExpireWriter(ctx, writer.shard, writer.writer))
+			expired, err = true, cmp.Or(err, w.objects.Metadata.ExpireUnregisteredWriter(ctx, writer.shard, writer.writer))
 		}
 	}
 	return expired, err

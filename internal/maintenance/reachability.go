@@ -21,7 +21,7 @@ const (
 )
 
 // callbackMethod fails with Absent if the callee cannot call the caller.
-var callbackMethod = rpc.NewMethod[rpc.Empty, rpc.Empty]("maintenance.Callback", rpc.Control)
+var callbackMethod = rpc.NewMethod[rpc.Empty, rpc.Empty]("maintenance.Callback", rpc.Control).ForStorageNodes()
 
 func serveCallbacks(transport *rpc.Transport) {
 	callbackMethod.Handle(transport, func(ctx context.Context, caller rpc.NodeID, request *rpc.Empty) (*rpc.Empty, error) {

@@ -39,10 +39,10 @@ const (
 
 var (
 	getWritersMethod    = rpc.NewMethod[rpc.Empty, maintenancepb.WriterList]("maintenance.GetWriters", rpc.Data)
-	flushWriterMethod   = rpc.NewMethod[rpc.Empty, rpc.Empty]("maintenance.FlushWriter", rpc.Control).ForControlPlane()
-	sweepMethod         = rpc.NewMethod[maintenancepb.SweepRequest, maintenancepb.SweepResponse]("maintenance.Sweep", rpc.Data).ForControlPlane()
+	flushWriterMethod   = rpc.NewMethod[rpc.Empty, rpc.Empty]("maintenance.FlushWriter", rpc.Control)
+	sweepMethod         = rpc.NewMethod[maintenancepb.SweepRequest, maintenancepb.SweepResponse]("maintenance.Sweep", rpc.Data)
 	deleteGarbageMethod = rpc.NewMethod[maintenancepb.GarbageRequest, rpc.Empty]("maintenance.DeleteGarbage", rpc.Data)
-	reportDamageMethod  = rpc.NewMethod[blobpb.WriteID, rpc.Empty]("maintenance.ReportDamage", rpc.Data)
+	reportDamageMethod  = rpc.NewMethod[blobpb.WriteID, rpc.Empty]("maintenance.ReportDamage", rpc.Data).ForStorageNodes()
 )
 
 // Config holds the node's flags. A zero field takes the cluster's setting of that name, if there is one, or its default.

@@ -20,7 +20,7 @@ import (
 const confirmationCount = 512
 
 // flushMethod asks a writer for the finalizations that it holds back for Query.shard.
-var flushMethod = rpc.NewMethod[metadatapb.Query, rpc.Empty]("metadata.FlushResolutions", rpc.Control).ForControlPlane()
+var flushMethod = rpc.NewMethod[metadatapb.Query, rpc.Empty]("metadata.FlushResolutions", rpc.Control)
 
 // confirmations has the writes that a replica has most recently seen finalized by their writers.
 type confirmations struct {

@@ -121,3 +121,10 @@ func (c *Client) ExpireWriter(ctx context.Context, shardID uint32, writerID uint
 	_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_ExpireWriter{ExpireWriter: writerID}}, directMajority)
 	return err
 }
+
+// ExpireUnregisteredWriter is ExpireWriter for a writer that the shard has never heard from, and does nothing to any other.
+func (c *Client) ExpireUnregisteredWriter(ctx context.Context, shardID uint32, writerID uint64) error {
+	expiry := &metadatapb.Mutation_ExpireUnregisteredWriter{ExpireUnregisteredWriter: writerID}
+	_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: expiry}, directMajority)
+	return err
+}

@@ -24,10 +24,11 @@ import (
 )
 
 var (
-	proposeMethod = rpc.NewMethod[metadatapb.ProposeRequest, metadatapb.ProposeResponse]("metadata.Propose", rpc.Control)
+	proposeMethod = rpc.NewMethod[metadatapb.ProposeRequest, metadatapb.ProposeResponse]("metadata.Propose", rpc.Control).
+			ForStorageNodesIf(authorizeStorageProposal)
 	// Both methods run any query. Pages travel apart from the small messages.
-	lookupMethod = rpc.NewMethod[metadatapb.Query, metadatapb.Answer]("metadata.Lookup", rpc.Control)
-	scanMethod   = rpc.NewMethod[metadatapb.Query, metadatapb.Answer]("metadata.Scan", rpc.Data)
+	lookupMethod = rpc.NewMethod[metadatapb.Query, metadatapb.Answer]("metadata.Lookup", rpc.Control).ForStorageNodes()
+	scanMethod   = rpc.NewMethod[metadatapb.Query, metadatapb.Answer]("metadata.Scan", rpc.Data).ForStorageNodes()
 )
 
 const (

@@ -15,11 +15,11 @@ import (
 func (n *Node) openCredentials() (certificates *pki.Source, keyring *pki.Keyring, err error) {
 	directory := n.config.ConfigDirectory
 	if !cluster.IsControlPlane(n.config.Roles) {
-		certificates, err = pki.OpenNodeSource(directory, pki.Node, n.logger)
+		certificates, err = n.openStorageCertificate()
 		return certificates, nil, err
 	}
 	// A directory of version 1 that holds the CA's key, such as a local cluster's, needs no operator.
-	if _, err := os.Stat(pki.Authority.GetKeyPath(directory)); err == nil {
+	if hasAuthorityKey(directory) {
 		if err := pki.IssueControl(directory); err != nil {
 			return nil, nil, fmt.Errorf("issue the control certificate in %s: %w", directory, err)
 		}
@@ -32,4 +32,23 @@ func (n *Node) openCredentials() (certificates *pki.Source, keyring *pki.Keyring
 			"run 'mobula admin cert issue-control' where ca.key is, and copy them here", err)
 	}
 	return certificates, keyring, err
+}
+
+func hasAuthorityKey(directory string) bool {
+	_, err := os.Stat(pki.Authority.GetKeyPath(directory))
+	return err == nil
+}
+
+// openStorageCertificate issues the node's own certificate if it lacks one and has the CA's key, as in a local cluster.
+func (n *Node) openStorageCertificate() (*pki.Source, error) {
+	directory, name := n.config.ConfigDirectory, n.config.Name
+	var issueErr error
+	if hasAuthorityKey(directory) {
+		issueErr = pki.IssueNodes(directory, []string{name})
+	}
+	if pki.SelectStorageName(directory, name) == pki.Node {
+		n.logger.Warn("this node uses the shared node.key, with which it can pose as any storage node; see 'mobula admin cert issue-node --help'",
+			"issue_error", issueErr)
+	}
+	return pki.OpenStorageSource(directory, name, n.logger)
 }

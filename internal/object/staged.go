@@ -22,8 +22,9 @@ type stagedWrite struct {
 }
 
 // start stages the record, if nodes are a full set and each one's incarnation is known.
+// A storage node stages nothing, because its certificate permits no resolution.
 func (s *stagedWrite) start(ctx context.Context, nodes []rpc.NodeID) {
-	if s == nil {
+	if s == nil || !s.writer.copies.service.Member.IsControlPlane() {
 		return
 	}
 	w, service := s.writer, s.writer.copies.service

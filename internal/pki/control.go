@@ -1,6 +1,6 @@
 package pki
 
-// Storage nodes are many and run users' code, so their certificate, node.crt, proves membership only. Every other role
+// Storage nodes are many and run users' code, so their certificates (node.go) permit few calls. Every other role
 // uses control.crt. That certificate also carries the public key with which metadata nodes seal the users' secret keys.
 // Only gateways have secrets.key, which opens them.
 

@@ -40,7 +40,7 @@ const (
 
 const (
 	// nodeServerName is the name in every node certificate. The CA, which belongs to
-	// one cluster, proves membership; the RPC greeting says which member answered.
+	// one cluster, proves membership; the RPC greeting, or a storage node's own certificate, says which member answered.
 	nodeServerName = "node.mobula.internal"
 	// backdating lets a machine with a slow clock accept a new certificate.
 	backdating = 30 * 24 * time.Hour
@@ -153,8 +153,12 @@ func Renew(directory string) error {
 
 // ReadCertificates returns the certificates that directory holds. Only the CA's must be present.
 func ReadCertificates(directory string) (map[Name]*x509.Certificate, error) {
+	ownNames, err := listOwnNames(directory)
+	if err != nil {
+		return nil, err
+	}
 	certificates := map[Name]*x509.Certificate{}
-	for _, name := range []Name{Authority, Node, Control, Gateway} {
+	for _, name := range append([]Name{Authority, Node, Control, Gateway}, ownNames...) {
 		certificate, err := readCertificate(name.GetCertificatePath(directory))
 		if err == nil {
 			certificates[name] = certificate

@@ -1,7 +1,7 @@
 package pki
 
-// The storage nodes' key has a generation, in a URI of node.crt. The same URI in ca.crt is the
-// lowest generation that nodes accept. A certificate without it has generation 0.
+// Each key of a storage node has a generation, in a URI of its certificate. The URIs in ca.crt give the lowest generation
+// that nodes accept: of the shared key, and with a node's name as their fragment, of that node's own key. The default is 0.
 
 import (
 	"crypto/tls"
@@ -17,17 +17,29 @@ import (
 
 const generationScheme = "mobula-node-generation"
 
-func isGenerationURI(uri *url.URL) bool { return uri.Scheme == generationScheme }
+func matchGenerationURI(node string) func(*url.URL) bool {
+	return func(uri *url.URL) bool { return uri.Scheme == generationScheme && uri.Fragment == node }
+}
 
-func getGeneration(certificate *x509.Certificate) (generation uint64) {
-	if index := slices.IndexFunc(certificate.URIs, isGenerationURI); index >= 0 {
+// getGeneration takes a node's name only with the CA's certificate, and otherwise "".
+func getGeneration(certificate *x509.Certificate, node string) (generation uint64) {
+	if index := slices.IndexFunc(certificate.URIs, matchGenerationURI(node)); index >= 0 {
 		generation, _ = strconv.ParseUint(certificate.URIs[index].Opaque, 10, 64) // Only setGeneration writes it.
 	}
 	return generation
 }
 
-func setGeneration(template *x509.Certificate, generation uint64) {
-	template.URIs = append(slices.DeleteFunc(slices.Clone(template.URIs), isGenerationURI), &url.URL{Scheme: generationScheme, Opaque: strconv.FormatUint(generation, 10)})
+func setGeneration(template *x509.Certificate, node string, generation uint64) {
+	uri := &url.URL{Scheme: generationScheme, Opaque: strconv.FormatUint(generation, 10), Fragment: node}
+	template.URIs = append(slices.DeleteFunc(slices.Clone(template.URIs), matchGenerationURI(node)), uri)
+}
+
+// replaceKey issues a certificate for a new key.
+func replaceKey(directory string, name Name, authority *tls.Certificate, template *x509.Certificate) error {
+	if err := os.Remove(name.GetKeyPath(directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return issueCertificate(directory, name, authority, template)
 }
 
 // RotateNodeKey replaces node.key and node.crt with the next generation. Earlier ones stay valid until RevokeNodeKeys.
@@ -41,30 +53,40 @@ func RotateNodeKey(directory string) error {
 		return err
 	}
 	template := newNodeTemplate()
-	setGeneration(template, max(getGeneration(previous), getGeneration(authority.Leaf))+1)
-	if err := os.Remove(Node.GetKeyPath(directory)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return issueCertificate(directory, Node, authority, template)
+	setGeneration(template, "", max(getGeneration(previous, ""), getGeneration(authority.Leaf, ""))+1)
+	return replaceKey(directory, Node, authority, template)
 }
 
-// RevokeNodeKeys rewrites ca.crt so that it refuses every generation before that of node.crt.
-func RevokeNodeKeys(directory string) error {
+// RevokeNodeKeys rewrites ca.crt so that it refuses the keys that have been issued to nodes.
+// Without nodes, it refuses every generation of the shared key before that of node.crt.
+func RevokeNodeKeys(directory string, nodes []string) error {
+	if err := validateNodeNames(nodes); err != nil {
+		return err
+	}
 	authority, err := Authority.loadPair(directory)
 	if err != nil {
 		return err
 	}
-	current, err := Node.loadPair(directory)
-	if err != nil {
-		return err
-	}
-	generation := getGeneration(current.Leaf)
-	if generation < max(getGeneration(authority.Leaf), 1) {
-		return fmt.Errorf("node.key in %s has not been replaced; run 'mobula admin cert rotate-node' first", directory)
-	}
 	template := *authority.Leaf
 	template.SerialNumber = nil // CreateCertificate draws a new one.
-	setGeneration(&template, generation)
+	for _, node := range nodes {
+		// A mistyped name would revoke nothing.
+		if _, err := os.Stat(GetOwnName(node).GetCertificatePath(directory)); err != nil {
+			return fmt.Errorf("node %q has no certificate in %s; if it was deleted, run 'mobula admin cert issue-node' first: %w", node, directory, err)
+		}
+		setGeneration(&template, node, getGeneration(authority.Leaf, node)+1)
+	}
+	if len(nodes) == 0 {
+		current, err := Node.loadPair(directory)
+		if err != nil {
+			return err
+		}
+		generation := getGeneration(current.Leaf, "")
+		if generation < max(getGeneration(authority.Leaf, ""), 1) {
+			return fmt.Errorf("node.key in %s has not been replaced; run 'mobula admin cert rotate-node' first", directory)
+		}
+		setGeneration(&template, "", generation)
+	}
 	return writeCertificate(directory, Authority, authority, &template, template.PublicKey)
 }
 
@@ -74,8 +96,21 @@ func newRevocationCheck(authority *x509.Certificate) func(tls.ConnectionState) e
 }
 
 func checkRevocation(certificate, authority *x509.Certificate) error {
-	if actual, minimum := getGeneration(certificate), getGeneration(authority); actual < minimum && !IsControlPlane(certificate) {
-		return fmt.Errorf("node.key of generation %d is revoked; ca.crt requires generation %d or later", actual, minimum)
+	node := GetNodeName(certificate)
+	if actual, minimum := getGeneration(certificate, ""), getGeneration(authority, node); actual < minimum && !IsControlPlane(certificate) {
+		name := Node
+		if node != "" {
+			name = GetOwnName(node)
+		}
+		return fmt.Errorf("%s.key of generation %d is revoked; ca.crt requires generation %d or later", name, actual, minimum)
 	}
 	return nil
+}
+
+// checkIssued leaves the validity period to the peers, so that a node with a wrong clock reports that cause.
+func checkIssued(certificate, authority *x509.Certificate) error {
+	if err := certificate.CheckSignatureFrom(authority); err != nil {
+		return fmt.Errorf("it was not issued by ca.crt: %w", err)
+	}
+	return checkRevocation(certificate, authority)
 }

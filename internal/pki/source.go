@@ -41,7 +41,18 @@ func openSource(logger *slog.Logger, load func() (*credentials, error)) (*Source
 
 // OpenNodeSource returns the configuration for mutual TLS between nodes, with the certificate Node or Control. It does not need the CA's key.
 func OpenNodeSource(directory string, name Name, logger *slog.Logger) (*Source, error) {
+	return openNodeSource(directory, name, func() Name { return name }, logger)
+}
+
+// OpenStorageSource is OpenNodeSource with the certificate of SelectStorageName, so a running node can be given its own.
+func OpenStorageSource(directory, node string, logger *slog.Logger) (*Source, error) {
+	return openNodeSource(directory, Node, func() Name { return SelectStorageName(directory, node) }, logger)
+}
+
+// openNodeSource reports the expiry of the selected certificate under kind.
+func openNodeSource(directory string, kind Name, selectName func() Name, logger *slog.Logger) (*Source, error) {
 	return openSource(logger, func() (*credentials, error) {
+		name := selectName()
 		pair, err := name.loadPair(directory)
 		if err != nil {
 			return nil, err
@@ -52,15 +63,14 @@ func OpenNodeSource(directory string, name Name, logger *slog.Logger) (*Source, 
 		}
 		authorities := x509.NewCertPool()
 		authorities.AddCert(authority)
-		// The validity period is left to the peers, so that a node with a wrong clock reports that cause.
-		if err := pair.Leaf.CheckSignatureFrom(authority); err != nil {
-			return nil, fmt.Errorf("%s.crt in %s was not issued by ca.crt: %w", name, directory, err)
+		if err := checkIssued(pair.Leaf, authority); err != nil {
+			return nil, fmt.Errorf("%s.crt in %s: %w", name, directory, err)
 		}
-		if err := checkRevocation(pair.Leaf, authority); err != nil {
-			return nil, err
+		if node := GetNodeName(pair.Leaf); node != "" && name != GetOwnName(node) {
+			return nil, fmt.Errorf("%s.crt in %s is the certificate of node %q", name, directory, node)
 		}
 		return &credentials{
-			expiry: map[Name]time.Time{Authority: authority.NotAfter, name: pair.Leaf.NotAfter},
+			expiry: map[Name]time.Time{Authority: authority.NotAfter, kind: pair.Leaf.NotAfter},
 			config: &tls.Config{
 				Certificates: []tls.Certificate{*pair}, RootCAs: authorities, ClientCAs: authorities,
 				ClientAuth: tls.RequireAndVerifyClientCert, ServerName: nodeServerName, MinVersion: tls.VersionTLS13,

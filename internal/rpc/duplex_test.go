@@ -10,7 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc/rpctest"
 )
 
-var duplexMethod = rpc.NewMethod[payload, rpc.Empty]("test.Duplex", rpc.Control).Duplex()
+var duplexMethod = rpc.NewMethod[payload, rpc.Empty]("test.Duplex", rpc.Control).ForStorageNodes().Duplex()
 
 // duplexNode records the senders of the messages that it receives.
 type duplexNode struct {

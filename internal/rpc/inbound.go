@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
 	"time"
 )
 
@@ -52,6 +53,9 @@ func (t *Transport) serveConnection(connection net.Conn) {
 	period := t.history.Load()
 	received, err := stream.performHandshake(ctx, t.secureStream(stream, tls.Server), t.buildGreeting(Control, period.History))
 	cancel()
+	if err == nil {
+		err = stream.checkPeerName(received.Peer)
+	}
 	if err != nil {
 		t.logHandshakeFailure(connection, err)
 		_ = connection.Close()
@@ -69,7 +73,8 @@ func (t *Transport) serveConnection(connection net.Conn) {
 // logHandshakeFailure warns of a refusal, which only an operator can end. Other failures are routine.
 func (t *Transport) logHandshakeFailure(connection net.Conn, err error) {
 	level := slog.LevelDebug
-	if errors.Is(err, errOtherVersion) || errors.Is(err, errOtherCluster) || errors.Is(err, errDiverged) || errors.Is(err, errNotControlPlane) {
+	refusals := []error{errOtherVersion, errOtherCluster, errDiverged, errNotControlPlane, errOtherNode}
+	if slices.ContainsFunc(refusals, func(refusal error) bool { return errors.Is(err, refusal) }) {
 		t.refusalWarnings.Do(func() { level = slog.LevelWarn })
 	}
 	t.config.Logger.Log(t.ctx, level, "handshake failed", "remote_address", connection.RemoteAddr(), "error", err)
@@ -79,6 +84,7 @@ func (t *Transport) serveStream(stream *stream, from NodeID) {
 	ctx, cancel := context.WithCancel(context.WithValue(t.ctx, controlPlaneKey{}, stream.isControlPlane()))
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = stream.socket.Close() })
+	t.closeWhenRevoked(ctx, stream)
 	connection := &inboundConnection{ctx: ctx, from: from, queue: t.newSendQueue(), simulated: stream.simulated}
 	go func() {
 		_ = connection.queue.writeFrames(ctx, stream) // The caller sees the failure as a closed connection.

@@ -34,13 +34,14 @@ type Method[Request, Response any] struct {
 	class Class
 	// isUnmonitored is set by WithoutPings.
 	isUnmonitored bool
-	// isControlPlaneOnly is set by ForControlPlane.
-	isControlPlaneOnly bool
+	// audience and authorize are set in authorization.go.
+	audience  audience
+	authorize func(from NodeID, request *Request) error
 	// isDuplex is set by Duplex.
 	isDuplex bool
 }
 
-// NewMethod declares a method. Its name identifies it on the wire.
+// NewMethod declares a method that only the control plane may call. Its name identifies it on the wire.
 func NewMethod[Request, Response any, _ Message[Request], _ Message[Response]](name string, class Class) *Method[Request, Response] {
 	id := crc32.ChecksumIEEE([]byte(name))
 	if other, taken := methodNames.LoadOrStore(id, name); taken && other != name {
@@ -171,11 +172,10 @@ func (m *Method[Request, Response]) registerHandler(t *Transport, serve func(*in
 	servedCount := counter.Get("served." + m.name)
 	t.handlers.Store(m.id, handler(func(connection *inboundConnection, header frameHeader, payload []byte) {
 		servedCount.Add(1)
-		if m.isControlPlaneOnly && !IsControlPlaneCaller(connection.ctx) {
-			connection.sendResponse(header, nil, Errorf(Denied, "a storage node's certificate does not permit %s", m.name))
-			return
-		}
 		request, err := decodeMessage[Request](payload, m.name)
+		if err == nil && !IsControlPlaneCaller(connection.ctx) {
+			err = m.authorizeStorageCall(t, connection.from, request)
+		}
 		if err != nil {
 			connection.sendResponse(header, nil, err)
 			return

@@ -93,6 +93,8 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 		err = fmt.Errorf("the address belongs to node %s", received.Peer.Name)
 	case err == nil && peer.IsControlPlane && !stream.isControlPlane():
 		err = errNotControlPlane
+	case err == nil:
+		err = stream.checkPeerName(received.Peer)
 	}
 	if err != nil {
 		transport.logHandshakeFailure(connection, err)
@@ -101,6 +103,7 @@ func (c *outboundConnection) dialPeer() (*stream, error) {
 	}
 	stop := transport.closeWithPeriod(period, stream, peer)
 	context.AfterFunc(c.ctx, func() { stop() })
+	transport.closeWhenRevoked(c.ctx, stream)
 	return stream, nil
 }
 

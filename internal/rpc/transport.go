@@ -51,6 +51,8 @@ type Peer struct {
 	Address string
 	// IsControlPlane makes calls to the peer require the control plane's certificate. A greeting never sets it.
 	IsControlPlane bool `json:"-"`
+	// IsRemoved makes the peer's storage certificate permit only the methods of ForJoiningNodes. A greeting never sets it.
+	IsRemoved bool `json:"-"`
 }
 
 // Class selects a connection, so that large transfers never delay small messages.
@@ -91,6 +93,10 @@ type Transport struct {
 	history         atomic.Pointer[historyPeriod]
 	identity        atomic.Pointer[Identity]
 	clusterMismatch atomic.Pointer[error]
+
+	// storageStreams holds the streams that monitorRevocations checks.
+	storageStreams    sync.Map // *stream -> tls.ConnectionState
+	revocationMonitor sync.Once
 
 	cork cork
 

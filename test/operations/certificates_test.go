@@ -29,7 +29,7 @@ func TestRunningNodesUseRenewedCertificates(t *testing.T) {
 		for _, node := range c.Status.Nodes {
 			for name, certificate := range certificates {
 				if name == pki.Authority || name == pki.Gateway && node.HasRole("gateway") ||
-					name == pki.Node && node.HasRole("storage") || name == pki.Control && !node.HasRole("storage") {
+					name == pki.GetOwnName(node.Name) && node.HasRole("storage") || name == pki.Control && !node.HasRole("storage") {
 					sum += float64(certificate.NotAfter.Unix())
 				}
 			}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
@@ -112,6 +113,8 @@ func TestNodeWithARevokedKeyCannotJoin(t *testing.T) {
 	revokedCommand, currentCommand := f.reserveNode("revoked", "storage"), f.reserveNode("current", "storage")
 	directory := currentCommand[slices.Index(currentCommand, "--config")+1]
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(directory)))
+	// Without the CA's key, the node uses the shared one.
+	require.NoError(t, os.Remove(pki.Authority.GetKeyPath(oldDirectory)))
 	f.runAdmin("cert", "rotate-node", "--dir", directory)
 	f.runAdmin("cert", "revoke-node", "--dir", directory)
 	// A restart loads the files at once, and closes the connections of the old key.

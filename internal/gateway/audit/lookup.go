@@ -28,7 +28,7 @@ import (
 // maxRecordBytes bounds the length that a reader accepts.
 const maxRecordBytes = 1 << 20
 
-var findMethod = rpc.NewMethod[auditpb.Query, auditpb.Matches]("audit.Find", rpc.Bulk).ForControlPlane()
+var findMethod = rpc.NewMethod[auditpb.Query, auditpb.Matches]("audit.Find", rpc.Bulk)
 
 // Serve answers the other gateways' lookups.
 func (l *Log) Serve(transport *rpc.Transport) {

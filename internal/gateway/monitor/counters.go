@@ -22,7 +22,7 @@ const (
 	countersTimeout = 5 * time.Second
 )
 
-var countersMethod = rpc.NewMethod[rpc.Empty, monitorpb.Counters]("monitor.Counters", rpc.Data).ForControlPlane()
+var countersMethod = rpc.NewMethod[rpc.Empty, monitorpb.Counters]("monitor.Counters", rpc.Data)
 
 // ServeCounters reports this process's and this machine's counters to FetchCounters. One that /proc lacks is omitted.
 func ServeCounters(transport *rpc.Transport, getAppliedIndexes func() map[uint32]uint64) {

@@ -25,7 +25,7 @@ const (
 	historyTimeout          = time.Second
 )
 
-var historyMethod = rpc.NewMethod[rpc.Empty, monitorpb.History]("monitor.History", rpc.Data).ForControlPlane()
+var historyMethod = rpc.NewMethod[rpc.Empty, monitorpb.History]("monitor.History", rpc.Data)
 
 type latencyCounts [bucketCount]atomic.Uint64
 

@@ -32,8 +32,8 @@ const (
 )
 
 var (
-	joinAssetTreeMethod = rpc.NewMethod[jobpb.AssetRequest, jobpb.AssetResponse]("job.JoinAssetTree", rpc.Control)
-	readAssetMethod     = rpc.NewMethod[jobpb.AssetRequest, jobpb.AssetResponse]("job.ReadAsset", rpc.Bulk)
+	joinAssetTreeMethod = rpc.NewMethod[jobpb.AssetRequest, jobpb.AssetResponse]("job.JoinAssetTree", rpc.Control).ForStorageNodes()
+	readAssetMethod     = rpc.NewMethod[jobpb.AssetRequest, jobpb.AssetResponse]("job.ReadAsset", rpc.Bulk).ForStorageNodes()
 
 	errAssetChecksum = errors.New("the fetched asset does not match its checksum")
 )

@@ -250,7 +250,7 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 		request.Plan, method = r.initial.Plan, job.ExchangeMethod
 	}
 	method.Start(transport, node, request, func(response *jobpb.ExchangeResponse, err error) {
-		if err != nil {
+		if err != nil || !areResultsOfNode(response, node) {
 			response = nil
 		}
 		if rpc.GetCode(err) == rpc.Stale {

@@ -206,7 +206,7 @@ func (m *Machine) Apply(batch *pebble.Batch, index uint64, encoded []byte) ([]by
 		m.resolveStaged(resolution)
 	}
 	for position, mutation := range command.Mutations {
-		if outcome := m.applyMutation(command.Writer, mutation); outcome != nil {
+		if outcome := m.applyMutation(command.Writer, reply.WriterExpired, mutation); outcome != nil {
 			reply.Positions = append(reply.Positions, uint32(position))
 			reply.Outcomes = append(reply.Outcomes, outcome)
 		}

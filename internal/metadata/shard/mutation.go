@@ -17,7 +17,7 @@ func newOutcome(code metadatapb.Code) *metadatapb.Outcome { return &metadatapb.O
 
 // applyMutation decides a mutation once. The check for an earlier delivery
 // precedes every check of the shard's state, so a resend cannot contradict it.
-func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatapb.Outcome {
+func (m *Machine) applyMutation(commandWriter uint64, isWriterRefused bool, encoded []byte) *metadatapb.Outcome {
 	mutation := new(metadatapb.Mutation)
 	// One copy serves all the strings, and a mutation that waits does not keep its whole entry in memory.
 	err := mutation.UnmarshalVTUnsafe(bytes.Clone(encoded))
@@ -31,7 +31,7 @@ func (m *Machine) applyMutation(commandWriter uint64, encoded []byte) *metadatap
 		return m.endHold(mutation.GetEndHold())
 	}
 	writer := m.getWriter(mutation.Writer, false)
-	if writer.Id == 0 || mutation.Writer != commandWriter {
+	if isWriterRefused || writer.Id == 0 || mutation.Writer != commandWriter {
 		return newOutcome(metadatapb.Code_CODE_WRITER_EXPIRED)
 	}
 	position, open := findSequence(writer, mutation.Sequence)
@@ -154,6 +154,10 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		}
 	case *metadatapb.Mutation_ExpireWriter:
 		m.expireWriter(operation.ExpireWriter)
+	case *metadatapb.Mutation_ExpireUnregisteredWriter:
+		if id := operation.ExpireUnregisteredWriter; m.getWriter(id, false).Id == 0 {
+			m.expireWriter(id)
+		}
 	case *metadatapb.Mutation_FencePlacement:
 		m.fencePlacement(operation.FencePlacement)
 	case *metadatapb.Mutation_ChangeRecovery:

@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -38,8 +39,13 @@ func findSequence(writer *metadatapb.Writer, sequence uint64) (position int, ope
 
 // recordProgress closes the sequences that command reports as closed. It returns false if the writer has expired,
 // or if the shard has lost the writer's history: closing those sequences would make orphans of all its confirmed writes.
+// It also refuses a report that the writer cannot have made, by which a storage node could decide another's sequence, or one twice.
 func (m *Machine) recordProgress(command *metadatapb.Command) bool {
-	if m.getWriter(command.Writer, false).Id == 0 && (command.Progress.GetRegistered() || m.hasRow(makeKey(tableExpiredWriter, command.Writer, ""))) {
+	known := m.getWriter(command.Writer, false)
+	if known.Id == 0 && (command.Progress.GetRegistered() || m.hasRow(makeKey(tableExpiredWriter, command.Writer, ""))) {
+		return false
+	}
+	if known.Id != 0 && m.HasVersion(format.Version4) && (known.Node != command.Node || reopensSequence(known, command.Progress)) {
 		return false
 	}
 	writer := m.getWriter(command.Writer, true)
@@ -64,6 +70,21 @@ func (m *Machine) recordProgress(command *metadatapb.Command) bool {
 	}
 	writer.Progress, writer.States = next, states
 	return true
+}
+
+// reopensSequence reports whether next is a later report in which a sequence that writer has closed is not closed.
+func reopensSequence(writer *metadatapb.Writer, next *metadatapb.Progress) bool {
+	if next.GetRevision() <= writer.Progress.GetRevision() {
+		return false
+	}
+	mark := writer.Progress.GetMark()
+	return next.Mark < mark || !slices.IsSorted(next.OpenDistances) || slices.ContainsFunc(next.OpenDistances, func(distance uint64) bool {
+		if next.Mark-distance >= mark {
+			return false
+		}
+		_, isOpen := findSequence(writer, next.Mark-distance)
+		return !isOpen
+	})
 }
 
 // setSequenceState does nothing if the sequence is closed or its writer has expired.

@@ -24,12 +24,13 @@ type Network struct {
 	// GetTLS has the control plane's certificate.
 	GetTLS  func() *tls.Config
 	Keyring *pki.Keyring
+	// Directory holds the certificates.
+	Directory string
 
-	getStorageTLS func() *tls.Config
-	t             testing.TB
-	ctx           context.Context
-	mutex         sync.Mutex
-	transports    map[string]*rpc.Transport
+	t          testing.TB
+	ctx        context.Context
+	mutex      sync.Mutex
+	transports map[string]*rpc.Transport
 }
 
 // NewNetwork returns a network without delay. It is closed when the test ends.
@@ -38,22 +39,28 @@ func NewNetwork(t testing.TB) *Network {
 	require.NoError(t, pki.WriteCertificates(directory))
 	control, err := pki.OpenNodeSource(directory, pki.Control, slog.Default())
 	require.NoError(t, err)
-	storage, err := pki.OpenNodeSource(directory, pki.Node, slog.Default())
-	require.NoError(t, err)
 	keyring, err := pki.LoadKeyring(directory, true)
 	require.NoError(t, err)
 	ctx, cancel := context.WithCancel(context.Background())
 	t.Cleanup(cancel)
-	return &Network{GetTLS: control.GetConfig, Keyring: keyring, getStorageTLS: storage.GetConfig, t: t, ctx: ctx, transports: map[string]*rpc.Transport{}}
+	return &Network{GetTLS: control.GetConfig, Keyring: keyring, Directory: directory, t: t, ctx: ctx, transports: map[string]*rpc.Transport{}}
 }
 
 // AddNode returns a serving transport. Adding a name again closes its previous
 // transport, as a restart does. The node keeps its ID and gets a new port.
 func (n *Network) AddNode(name, site string) *rpc.Transport { return n.addNode(name, site, n.GetTLS) }
 
-// AddStorageNode is AddNode with a storage node's certificate.
+// AddStorageNode is AddNode with a storage node's own certificate.
 func (n *Network) AddStorageNode(name, site string) *rpc.Transport {
-	return n.addNode(name, site, n.getStorageTLS)
+	return n.AddNodeWithCertificateOf(name, name, site)
+}
+
+// AddNodeWithCertificateOf is AddNode with the certificate of the storage node owner.
+func (n *Network) AddNodeWithCertificateOf(owner, name, site string) *rpc.Transport {
+	require.NoError(n.t, pki.IssueNodes(n.Directory, []string{owner}))
+	source, err := pki.OpenStorageSource(n.Directory, owner, slog.New(slog.DiscardHandler))
+	require.NoError(n.t, err)
+	return n.addNode(name, site, source.GetConfig)
 }
 
 func (n *Network) addNode(name, site string, getTLS func() *tls.Config) *rpc.Transport {

@@ -1,0 +1,71 @@
+package metadata
+
+// What a storage node may propose: the progress of its own writer, its tasks' staged files, the move of its own
+// copy, and the expiry of a writer that never registered. The shard checks that the writer is the node's.
+
+import (
+	"errors"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// authorizeStorageProposal compares each message with one that has only the permitted fields, so a new field is refused.
+func authorizeStorageProposal(from rpc.NodeID, request *metadatapb.ProposeRequest) error {
+	command := request.Command
+	if command.GetWriter() == 0 || command.Node != uint32(from) {
+		return errors.New("the command is not of a writer of the calling node")
+	}
+	permitted := &metadatapb.Command{
+		Version: command.Version, Writer: command.Writer, Node: command.Node, UnixMs: command.UnixMs,
+		Progress: command.Progress, Mutations: command.Mutations,
+	}
+	if !proto.Equal(command, permitted) {
+		return errors.New("the command has more than progress and mutations")
+	}
+	for _, encoded := range command.Mutations {
+		var mutation metadatapb.Mutation
+		if err := mutation.UnmarshalVTUnsafe(encoded); err != nil {
+			return err
+		}
+		if err := authorizeStorageMutation(from, &mutation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func authorizeStorageMutation(from rpc.NodeID, mutation *metadatapb.Mutation) error {
+	permitted := &metadatapb.Mutation{Writer: mutation.Writer, Sequence: mutation.Sequence, PlacementEpoch: mutation.PlacementEpoch}
+	permitStagedFile := func(key string) error {
+		bucketID := mutation.Bucket.GetId()
+		if !cluster.IsStagedFile(bucketID, key) {
+			return fmt.Errorf("key %q of bucket %d is not a task's staged file", key, bucketID)
+		}
+		permitted.Bucket = metadatapb.NewBucketRef(cluster.NewIntermediateBucket(bucketID))
+		return nil
+	}
+	var err error
+	switch operation := mutation.Operation.(type) {
+	case *metadatapb.Mutation_PutObject:
+		permitted.Operation = &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: operation.PutObject.GetObject()}}
+		err = permitStagedFile(operation.PutObject.GetObject().GetKey())
+	case *metadatapb.Mutation_DeleteObject:
+		permitted.Operation = &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: operation.DeleteObject.GetKey()}}
+		err = permitStagedFile(operation.DeleteObject.GetKey())
+	case *metadatapb.Mutation_ChangeCopy:
+		if permitted.Operation = operation; operation.ChangeCopy.GetRemove().GetNode() != uint32(from) || operation.ChangeCopy.AddNode == 0 {
+			err = errors.New("a node can only replace its own copy")
+		}
+	case *metadatapb.Mutation_ExpireUnregisteredWriter:
+		permitted.Operation = operation
+	}
+	if err == nil && !proto.Equal(mutation, permitted) {
+		return fmt.Errorf("operation %T, or one of its options, is for the control plane", mutation.Operation)
+	}
+	return err
+}
