@@ -62,11 +62,13 @@ type Scheduler struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
-	// lastSnapshotScan belongs to the goroutine of runScans.
-	lastSweep        time.Time
-	lastSnapshotScan time.Time
-	quotas           *taskQuotas
-	memory           *memoryBudget
+	// These belong to the goroutine of runScans.
+	lastSweep                    time.Time
+	lastSnapshotScan             time.Time
+	submissionAges, snapshotAges ageTable
+
+	quotas *taskQuotas
+	memory *memoryBudget
 	// lowSpace is nil if space is ample, or its last measurement failed.
 	lowSpace atomic.Pointer[service.LowSpace]
 
@@ -271,6 +273,7 @@ func (s *Scheduler) scanJobs() error {
 		return err
 	}
 	s.quotas.recordJobs(records)
+	s.submissionAges.beginScan()
 	var cleanups []*jobpb.Record
 	isReferenced := map[string]bool{}
 	for _, record := range records {
@@ -286,6 +289,7 @@ func (s *Scheduler) scanJobs() error {
 			if isChosen || rpc.NodeID(record.Scheduler) == s.self {
 				s.ensureRunner(record)
 			}
+		case record.State == jobpb.State_STATE_SUBMITTING && s.submissionAges.recordSighting(record.Plan.Id, time.Now()) < service.AbandonTimeout:
 		case isChosen:
 			cleanups = append(cleanups, record)
 		}
@@ -297,9 +301,11 @@ func (s *Scheduler) scanJobs() error {
 	}
 	if time.Since(s.lastSnapshotScan) > snapshotScanInterval {
 		s.lastSnapshotScan = time.Now()
+		s.snapshotAges.beginScan()
 		group.Go(func() error {
 			return service.ReleaseAbandonedSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
-				return !isReferenced[snapshotID] && job.ChooseScheduler(s.objects.Member, snapshotID, "") == s.self
+				return !isReferenced[snapshotID] && s.snapshotAges.recordSighting(snapshotID, time.Now()) >= service.AbandonTimeout &&
+					job.ChooseScheduler(s.objects.Member, snapshotID, "") == s.self
 			})
 		})
 	}

@@ -15,9 +15,9 @@ import (
 const (
 	// pinRetention is how long a failed or cancelled job can be retried.
 	pinRetention = 7 * 24 * time.Hour
-	// abandonTimeout is the age at which an unfinished submission is rejected. It exceeds the timeout of every
-	// submission. The rejection is a compare-and-swap, so a wrong clock can fail a submission but never unpin a job.
-	abandonTimeout = 10 * time.Minute
+	// AbandonTimeout is the age at which an unfinished submission is rejected. It exceeds the timeout of every
+	// submission. A scheduler also measures it by its own clock. The rejection is a compare-and-swap, so it never unpins a job.
+	AbandonTimeout = 10 * time.Minute
 	// A snapshot's ID is its job's ID, this separator and a random suffix.
 	snapshotIDSeparator = "."
 )
@@ -45,7 +45,7 @@ func CleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 }
 
 func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) error {
-	if record.State == jobpb.State_STATE_SUBMITTING && now.Sub(time.UnixMilli(record.SubmittedUnixMs)) > abandonTimeout {
+	if record.State == jobpb.State_STATE_SUBMITTING && now.Sub(time.UnixMilli(record.SubmittedUnixMs)) > AbandonTimeout {
 		record.State = jobpb.State_STATE_REJECTED
 		if err := job.PutRecord(ctx, records, record); err != nil {
 			return err
@@ -140,7 +140,7 @@ func ReleaseAbandonedSnapshots(ctx context.Context, records *metadata.Client, no
 	}
 	for _, snapshot := range snapshots {
 		jobID, _, isOfJob := strings.Cut(snapshot.ID, snapshotIDSeparator)
-		if !isOfJob || now.Sub(snapshot.Created) < abandonTimeout || !isSelected(snapshot.ID) {
+		if !isOfJob || !isSelected(snapshot.ID) || now.Sub(snapshot.Created) < AbandonTimeout {
 			continue
 		}
 		record, err := job.GetRecord(ctx, records, jobID)

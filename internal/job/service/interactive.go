@@ -24,7 +24,7 @@ import (
 
 const (
 	// ShellStartTimeout bounds a shell's wait for admission, assets and remote sidecars.
-	// It is below abandonTimeout, after which the shell's snapshot counts as abandoned.
+	// It is below AbandonTimeout, after which the shell's snapshot counts as abandoned.
 	ShellStartTimeout   = 5 * time.Minute
 	maxTerminalTypeSize = 64
 )

@@ -63,7 +63,7 @@ func computeRequestDigest(request ...any) ([]byte, error) {
 
 func getSubmitTimeout(spec *api.JobSpec) time.Duration {
 	keyCount := (len(spec.Inputs) + len(spec.LiteralInputs)) * (1 + len(spec.Sidecars))
-	return min(job.RequestTimeout+time.Duration(keyCount)*timeoutPerNamedKey, abandonTimeout/2)
+	return min(job.RequestTimeout+time.Duration(keyCount)*timeoutPerNamedKey, AbandonTimeout/2)
 }
 
 // SubmitJob pins the inputs and starts the job. Requests of one user with one token start one job.
