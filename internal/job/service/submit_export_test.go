@@ -23,7 +23,7 @@ func (s *Service) PrepareSubmission(ctx context.Context, user *clusterpb.User, r
 
 // RecordRetry does what RetryJob does until it has written the new job's record, and returns that.
 func (s *Service) RecordRetry(ctx context.Context, user *clusterpb.User, previous *jobpb.Record, request *api.RetryRequest) (*jobpb.Record, error) {
-	digest, err := computeRequestDigest(previous.Plan.Id, request.Limits, request.AllowPartial)
+	digest, err := computeRequestDigest(previous.Plan.Id, request.Limits, request.AllowPartial, request.AllowDamagedInputs)
 	if err != nil {
 		return nil, err
 	}
