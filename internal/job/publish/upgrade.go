@@ -63,13 +63,6 @@ func (p *Publisher) checkOldFile(ctx context.Context, file *targetFile) error {
 	if isPublished {
 		return DeleteStagedFile(ctx, p.objects, p.plan, file.publication.stage, file.OutputFile)
 	}
-	record, err := job.GetRecord(ctx, p.objects.Metadata, p.plan.Id)
-	if err != nil {
-		return err
-	}
-	if record.CancelRequested {
-		return errors.New("the job has been cancelled")
-	}
 	return p.checkTarget(ctx, file)
 }
 
@@ -94,9 +87,16 @@ func (p *Publisher) copyOldFile(ctx context.Context, file *targetFile) error {
 	if file.condition == nil {
 		return nil
 	}
+	record, err := job.GetRecord(ctx, p.objects.Metadata, p.plan.Id)
+	if err != nil {
+		return err
+	}
+	if record.CancelRequested {
+		return errors.New("the job has been cancelled")
+	}
 	file.condition.JobId, file.condition.JobEpoch, file.condition.PublicationId = p.plan.Id, p.epoch, file.StagedId
 	request := object.CopyRequest{Bucket: file.Bucket, Key: file.Key, Condition: file.condition}
-	err := p.getStagedSource(file).copyObject(ctx, p.objects, request, file.attributes)
+	err = p.getStagedSource(file).copyObject(ctx, p.objects, request, file.attributes)
 	if err != nil && !errors.Is(err, metadata.ErrResultExists) {
 		return err
 	}

@@ -122,7 +122,7 @@ func (m *machine) handleBatch(batch *commitBatch) {
 	m.uncommittedCount -= len(batch.commits)
 	for _, c := range batch.commits {
 		if c.status == commitBusy {
-			m.queueCommit(c)
+			m.requeueCommit(c)
 			continue
 		}
 		if c.keeper != nil && c.keeper.session == c.session {
@@ -147,6 +147,19 @@ func (m *machine) handleBatch(batch *commitBatch) {
 			n.busySince, n.finishedCount = m.now, 0
 			m.markDirty(n)
 		}
+	}
+}
+
+// requeueCommit sends a result again whose key was busy. Its sender gives the reason and applies a cancellation if it has files.
+func (m *machine) requeueCommit(c commit) {
+	switch {
+	case c.outcome.HasFiles:
+		m.queueCommit(c)
+	case m.cancellation != nil:
+		m.failTask(c.task, m.cancellation)
+	default:
+		m.recordWaiting("another client is writing the key of a task's output")
+		m.queueCommit(c)
 	}
 }
 

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/publish"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // The init command runs as the machine's only task. Its result goes into the job's record instead of a row, under the
@@ -31,11 +32,21 @@ func (r *runner) ensureInitResult(retried *jobpb.Record) (*jobpb.InitResult, err
 	return result, err
 }
 
-// copyInitArchive reports whether the job now has the files of retried.
-func (r *runner) copyInitArchive(retried *jobpb.Record) bool {
+// copyInitArchive reports whether the job now has the files of retried. It waits neither for space nor beyond a cancellation.
+func (r *runner) copyInitArchive(retried *jobpb.Record) (isCopied bool) {
 	archive := retried.GetInit().GetArchive()
-	return archive != nil &&
-		r.retryTransient(func() error { return publish.CopyInitArchive(r.ctx, r.objects, r.initial.Plan, retried.Plan, archive) }) == nil
+	if archive == nil {
+		return false
+	}
+	_ = r.retryTransient(func() error { // After any error the init command runs.
+		err := publish.CopyInitArchive(r.ctx, r.objects, r.initial.Plan, retried.Plan, archive)
+		isCancelled, _ := queryLoop(r, func() bool { return r.machine.cancellation != nil })
+		if isCopied = err == nil; isCancelled || rpc.GetCode(err) == rpc.NoSpace {
+			return nil
+		}
+		return err
+	})
+	return isCopied
 }
 
 func (r *runner) recordInitResult(result *jobpb.InitResult) error {

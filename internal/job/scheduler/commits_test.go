@@ -1,0 +1,42 @@
+package scheduler
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+)
+
+// answerResult lets a shard give status to a successful result of t.
+func answerResult(m *machine, t *task, status commitStatus) {
+	m.queueCommit(commit{task: t, outcome: &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED}})
+	batch := m.takeBatches()[0]
+	batch.commits[0].status = status
+	m.handleBatch(batch)
+}
+
+func TestResultWithABusyKeyHasAReasonAndEndsAtACancel(t *testing.T) {
+	m, busy := newMachine(0), &task{}
+	m.unfinishedCount = 1
+	answerResult(m, busy, commitBusy)
+	require.Contains(t, m.describeWaiting(), "another client is writing")
+
+	m.cancel(jobplan.NewFailure(api.Cancelled, "cancelled"))
+	batch := m.takeBatches()[0]
+	m.handleBatch(batch)
+	require.Nil(t, m.takeBatches()[0].commits[0].outcome)
+	require.Equal(t, m.cancellation, busy.failure)
+}
+
+func TestRepeatedlyRejectedResultsFailTheTask(t *testing.T) {
+	m, rejected := newMachine(0), &task{}
+	m.unfinishedCount = 1
+	for range maxDiscardCount {
+		require.Nil(t, rejected.failure)
+		answerResult(m, rejected, commitRejected)
+	}
+	require.EqualValues(t, api.Internal, rejected.failure.GetCode())
+}
