@@ -49,9 +49,6 @@ func (e *execution) addReport(report *sandbox.Report) {
 		e.files = append(e.files, file)
 		e.cleanups = append(e.cleanups, func() { _ = os.Remove(file.Path) })
 	}
-	if report.SkippedFile != "" {
-		e.notes += fmt.Sprintf("mobula: %q in $MOBULA_OUTPUT_DIR is not a regular file, and is not stored\n", report.SkippedFile)
-	}
 }
 
 // recordFileChecksums extends fileChecksums to the files of the command that has just ended.

@@ -114,6 +114,11 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 			e.limitFailure = e.checkFreeSpace()
 		}
 		var err error
+		if failure == nil && e.limitFailure == nil && !e.needsRerun {
+			if e.limitFailure, err = e.resolveOutputLinks(); err != nil {
+				return nil, fmt.Errorf("resolve the links in the output directory: %w", err)
+			}
+		}
 		if left, err = e.workspace.reset(e.request.IsInit); err != nil {
 			return nil, fmt.Errorf("reset the task's directories: %w", err)
 		}

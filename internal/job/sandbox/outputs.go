@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -22,8 +23,6 @@ type Report struct {
 	Files []File
 	// FileSize is the sum of their sizes.
 	FileSize int64
-	// SkippedFile names an entry of $MOBULA_OUTPUT_DIR that is neither a regular file nor a directory.
-	SkippedFile string
 	// LeftWorkFiles is set if the task left files in its working directory.
 	LeftWorkFiles bool
 	// InputReads, unless nil, cover all that a successful task has read of Task.Input.
@@ -42,8 +41,7 @@ func (s *Sandbox) collectOutputs(task Task) error {
 			case entry.IsDir():
 				return os.Chmod(path, directoryMode)
 			case !entry.Type().IsRegular():
-				task.Report.SkippedFile = name
-				return nil
+				return fmt.Errorf("the runner has left the special file %q", name)
 			default:
 				info, err := entry.Info()
 				if err != nil {

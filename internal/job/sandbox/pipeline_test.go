@@ -81,10 +81,10 @@ func TestOutputFilesAreCollected(t *testing.T) {
 		}
 		return report, contents, failure
 	}
-	report, contents, failure := runTask(`cd "$MOBULA_OUTPUT_DIR"; mkdir -p a/b empty; echo 1 >a/b/c; ln a/b/c d; : >.e; ln -s /etc/passwd link; chmod 0 d a/b a .`)
+	report, contents, failure := runTask(`cd "$MOBULA_OUTPUT_DIR"; mkdir -p a/b empty; echo 1 >a/b/c; ln a/b/c d; : >.e; chmod 0 d a/b a .`)
 	require.Nil(t, failure)
 	require.Equal(t, map[string]string{"a/b/c": "1\n", "d": "1\n", ".e": ""}, contents)
-	require.Equal(t, []any{"link", false}, []any{report.SkippedFile, report.LeftWorkFiles})
+	require.False(t, report.LeftWorkFiles)
 
 	for command, code := range map[string]api.TaskErrorCode{"touch /output/a; false": api.NonZeroExit, "head -c 5M /dev/zero >/output/a": api.DiskLimitExceeded} {
 		_, contents, failure = runTask(command)
