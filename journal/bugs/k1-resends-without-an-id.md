@@ -34,4 +34,4 @@ that it replaces is concurrent with it. The remaining cases of a delayed request
 
 **Cost.** A write without a stable ID stores two more rows for 45 minutes, and makes up to three point lookups. Other writes pay nothing.
 
-**Test.** `TestAPI/delayed_without_an_ID`, `TestAPI/delayed_when_suspended`, `TestAPI/skewed_clocks`, `TestOvertakenRequestIsRefusedUnlessItIsARetry`, and for the rest `TestKnownBugResendWithoutAnInvocationIDAppliesAgain`.
+**Test.** `TestAPI/delayed_without_an_ID`, `TestAPI/delayed_when_suspended`, `TestAPI/skewed_clocks`, `TestOvertakenRequestIsRefusedUnlessItIsARetry`, and for the rest `TestResendWithoutAnInvocationIDAppliesAgain`.

@@ -21,4 +21,4 @@ Behind a proxy that lost the reply, a `cp` that was stopped for 47 minutes repla
 | Date the first attempt by `ttl=` in `amz-sdk-request`, or by the ID | Neither carries its time: `ttl` is the retry's own deadline, and the ID is random |
 | Keep fences for a day | It moves the limit, at 32 times the rows |
 
-**Test.** `TestWriteIsNotResentAfterItsFenceMayHaveExpired`, `TestAPI/resent_writes`, `TestFenceOfAReplacedVersionOutlastsASlowRetry`, `TestRetryOfADeletionFindsItsFence` and `TestVersion2StagesAnOverwriteAndFencesNoVersion`; for the rest, `TestKnownBugRetryAfterTheFenceHasExpiredAppliesAgain`.
+**Test.** `TestWriteIsNotResentAfterItsFenceMayHaveExpired`, `TestAPI/resent_writes`, `TestFenceOfAReplacedVersionOutlastsASlowRetry`, `TestRetryOfADeletionFindsItsFence` and `TestVersion2StagesAnOverwriteAndFencesNoVersion`; for the rest, `TestRetryAfterTheFenceHasExpiredAppliesAgain`.

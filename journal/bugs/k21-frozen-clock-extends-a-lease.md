@@ -15,5 +15,5 @@ earlier offers. The wall clock never shortens a promise, because a step on a hea
 That removes the clock from these reads, and with it [reads within a site](../read-leases.md): `TestHolderOfEachSiteReadsWithoutRequest` failed. It was not kept, because the design allows leases
 to assume a clock that counts suspended time.
 
-**Test.** `TestWallClockEndsALeaseWhoseBootClockWasFrozen` and `TestStepOfTheWallClockVoidsEarlierPromises`. `TestKnownBugFrozenClockExtendsALease` shows the rest.
+**Test.** `TestWallClockEndsALeaseWhoseBootClockWasFrozen` and `TestStepOfTheWallClockVoidsEarlierPromises`. `TestFrozenClockExtendsALease` shows the rest.
 All three move a holder's expiry or offset; none has run under a hypervisor.

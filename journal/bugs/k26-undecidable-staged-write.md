@@ -18,4 +18,4 @@ Both verdicts were built into `planResolution`, for a write that one node lacks 
 
 Writing without staging was not built again: it [takes the PUT p50 from 23.7 to 45.4 ms](../parallel-commit.md), against an explicit 503 that needs three failures at once.
 
-**Test.** `TestKnownBugUndecidableWriteBlocksListings`.
+**Test.** `TestUndecidableWriteBlocksListings`.

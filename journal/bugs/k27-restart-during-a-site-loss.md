@@ -16,4 +16,4 @@ The recipients are fixed in the message: if any two peers sufficed, two incarnat
 **Still open.** After a crash nobody knows the final state. The same holds after a power loss of one site and the witness. A witness that stops before the loss [must choose a site](n167-witness-chose-the-lost-site.md).
 
 **Test.** `TestGracefulRestartDuringASiteLossKeepsReads`, `TestGracefulRestartsDuringASiteLossKeepTheQuorum`, `TestFarewellKeepsAnOldDiskFromElectingALogWithoutItsEntry` and
-`TestFarewellServesOnlyTheNextIncarnation`. `TestKnownBugCrashDuringASiteLossStopsReads` shows the rest.
+`TestFarewellServesOnlyTheNextIncarnation`. `TestCrashDuringASiteLossStopsReads` shows the rest.

@@ -12,4 +12,4 @@
 Writer IDs are random, so no watermark can replace the rows. Without its row, a paused writer's first command would register it again, and could link copies that were already collected.
 A weekly restart of 1,200 nodes adds about 1.2 MB a year to a shard.
 
-**Test.** `TestDeleteKeptDeletesSupersededDatabases`; `TestKnownBugExpiredWriterKeepsItsRow` shows the rest.
+**Test.** `TestDeleteKeptDeletesSupersededDatabases`; `TestExpiredWriterKeepsItsRow` shows the rest.

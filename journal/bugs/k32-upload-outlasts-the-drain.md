@@ -9,4 +9,4 @@
 **Why it stays.** The connection ends with its gateway, so only waiting helps there, and without a limit one slow client would hold a restart for ever.
 For storage nodes, a stream would have to move to another node with its unsynced bytes. That is a new protocol on the write path, against an explicit failure that the SDKs and `mobula` retry.
 
-**Test.** `TestKnownBugUploadOutlastsTheDrainTimeout`.
+**Test.** `TestUploadThatOutlastsTheDrainTimeoutOfBothNodesFails`.

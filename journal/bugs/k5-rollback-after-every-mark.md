@@ -28,4 +28,4 @@ The fifth replica is protected only for entries that it knew to be committed: a 
 the rolled-back group repeats the term of that entry.
 
 **Test.** `TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage`, `TestRolledBackGroupHaltsAndKeepsAnIntactReplica` and `TestOnlyARestartOfMostReplicasIsAGap`.
-`TestKnownBugRollbackAfterEveryMarkLosesAWrite` shows the rest. `test/model/rollback.pml` checks both rules, and led to [N189](n189-replica-verified-too-early.md).
+`TestRollbackAfterEveryMarkLosesAWrite` shows the rest. `test/model/rollback.pml` checks both rules, and led to [N189](n189-replica-verified-too-early.md).

@@ -17,4 +17,4 @@ The survivor's running replica and the witness never received that entry, so the
 **Review.** The exemption for a replica that is being added was read again. It applies only if the running process saw, with a fresh map, that it had no
 replica, has discarded no database since, and is no voter of the chosen log. Its log then has all that it has acknowledged as this member. No fault was found.
 
-**Test.** `TestKnownBugCutOffMajorityServesStaleReadsAfterAForcedRecovery`.
+**Test.** `TestCutOffMajorityServesStaleReadsAfterAForcedRecovery`.

@@ -16,4 +16,4 @@
 
 **Still open.** The remaining option is a copy of those files for every task. It was not built: the error is explicit, and a reference genome has gigabytes.
 
-**Test.** `TestKnownBugDirectoryOfInitCannotBeRenamed`.
+**Test.** `TestDirectoryOfInitCanBeMovedButNotRenamed`.

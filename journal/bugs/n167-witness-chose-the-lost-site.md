@@ -24,4 +24,4 @@ of the first site, so they would elect a leader without the entries. `BUG_EITHER
 **Cost.** A witness's stop takes one more round trip, or 0.5 s while a voter of the first site is down.
 
 **Test.** `TestWitnessThatStopsJustAfterASiteLossRejoins` and `TestStoppedWitnessRejoinsAfterTheLossOfTheSecondSite`.
-`TestKnownBugLossOfTheFirstSiteWhileTheWitnessIsStoppedStopsReads` shows the rest.
+`TestLossOfTheFirstSiteWhileTheWitnessIsStoppedStopsReads` shows the rest.

@@ -16,4 +16,4 @@
 **Not fixed.** The only syntax that hides a status from the ERR trap also disables that trap and `set -e` inside the stage; see [N183](n183-checks-ran-the-err-trap.md).
 Rewriting the action of each trap to skip the checks was not built. Refusing these traps would stop the many commands whose trap only prints a message or exits.
 
-**Test.** `TestKnownBugTrapsSeeTheChecks`.
+**Test.** `TestDebuggingTrapsSeeTheInsertedChecks`.

@@ -19,4 +19,4 @@ Still open on older kernels, where no system call keeps a ctime. These were reas
 | Copy every input | It doubles the I/O of every large task |
 | Run the task again on copies after this message | Nothing accounts for their space, so many large inputs could fill a node. Assets would need a second `--init` |
 
-**Test.** `TestAnotherTaskKeepsTheCtimeOfAFile`; `TestKnownBugAnotherTaskChangesTheCtimeOfAFile` runs the fallback.
+**Test.** `TestAnotherTaskKeepsTheCtimeOfAFile`; `TestWithoutMetacopyAnotherTaskChangesTheCtimeOfAFile` runs the fallback.

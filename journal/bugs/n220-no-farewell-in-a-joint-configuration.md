@@ -10,4 +10,4 @@
 
 **Test.** `TestGracefulRestartDuringAReplacementAndASiteLoss`.
 
-**Still open.** A membership change that the stopped replica has not applied voids its farewell. That includes any replica move while it is stopped. `TestKnownBugMembershipChangeInvalidatesAFarewell` shows it.
+**Still open.** A membership change that the stopped replica has not applied voids its farewell. That includes any replica move while it is stopped. `TestMembershipChangeInvalidatesAShutdownRecord` shows it.

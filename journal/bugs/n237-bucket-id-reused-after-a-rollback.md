@@ -19,4 +19,4 @@ Skipping the IDs that jobs record was rejected, by reasoning: `admin user add` w
 **Still open,** as part of K5. By reading, the new user's quota counts the lost one's intermediate outputs, a job that still runs has the new user's rights, and `stat` shows the commands of
 those outputs that the new user may read. A bucket's creation that is in progress during the rollback was not reproduced.
 
-**Tests.** `TestNewBucketDoesNotGetTheIDOfARolledBackOne`, `TestUserWithARepeatedIDSeesNoJobOfItsPredecessor`, `TestKnownBugNewUserGetsTheIDOfARolledBackOne`.
+**Tests.** `TestNewBucketDoesNotGetTheIDOfARolledBackOne`, `TestUserWithARepeatedIDSeesNoJobOfItsPredecessor`, `TestNewUserCanGetTheIDOfOneThatAnUnmarkedRollbackLost`.

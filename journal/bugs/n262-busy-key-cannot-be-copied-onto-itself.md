@@ -13,4 +13,4 @@
 | Report success without writing, as if the copy had come just before the other write | That write may be a tagging or another such copy, whose result would then lack this one's change. A versioned bucket would lack a version. |
 | Change the attributes in the shard | It is a new operation, which needs the source's conditions and checksums at apply. Two versions cannot share a blob, so it would not serve versioned buckets. |
 
-**Test.** `TestKnownBugBusyKeyCannotBeCopiedOntoItself`.
+**Test.** `TestCopyOntoItselfGivesUpWhileTheKeyKeepsChanging`.

@@ -14,4 +14,4 @@ A database that cannot be removed is renamed to `damaged-*`.
 **Still open.** If the inode is that of a directory or of `LOCK`, its name cannot be used again, and the kernel refuses to rename it. The node would have to abandon the parent directory with its intact
 files, which was not built: [N271](n271-disk-error-at-a-start-discarded-databases.md) came from such a decision.
 
-**Test.** `TestDamagedInodesPreventNeitherOpenNorTruncate`, `TestDatabaseWithADamagedInodeIsReplacedByASnapshot`, and for the rest `TestKnownBugDamagedDirectoryInodePreventsAStart`.
+**Test.** `TestDamagedInodesPreventNeitherOpenNorTruncate`, `TestDatabaseWithADamagedInodeIsReplacedByASnapshot`, and for the rest `TestDamagedDirectoryInodeKeepsTheReplicasFromStarting`.

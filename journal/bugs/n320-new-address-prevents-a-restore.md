@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was built. Admitting that key while a host is silent could revive it although an intact replica has revoked it. The remedy, `--seed`, was verified on real processes and is now documented.
 
-**Test.** `TestKnownBugNewAddressOfAnEmptiedNodePreventsARestore`.
+**Test.** `TestEmptiedNodeAtANewAddressIsNotFoundWithoutASeed`.

@@ -11,4 +11,4 @@
 **Why the rest is open.** One live node cannot hold copies on two nodes. A second copy on the same node, or a third in the other site, would not survive what the
 setting is for: the loss of the other site and of one node. So a confirmed write would have less durability than its owner chose, and a 503 is the only true answer.
 
-**Test.** `TestKnownBugTwoCopiesOnTwoNodesStopWrites` and `TestBucketKeepsTwoCopiesPerSite`.
+**Test.** `TestTwoCopiesOnTwoNodesNeedBothForAWrite` and `TestBucketKeepsTwoCopiesPerSite`.
