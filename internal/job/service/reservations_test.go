@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -259,29 +260,32 @@ func testSnapshotWaitsForTheLastFile(f *fixture) {
 	require.Equal(f, "newnew", f.runJob(spec))
 }
 
-// The snapshots overlap without a gap, and so do the publications.
+// The snapshots overlap without a gap, so a publication proceeds only by making them wait.
 func testSnapshotsAndPublicationsProceed(f *fixture) {
 	const readerCount, publicationCount = 6, 3
 	var pairs []*stagedPair
 	for index := range publicationCount {
 		pairs = append(pairs, f.stagePair(fmt.Sprint(index), true))
 	}
-	var group sync.WaitGroup
-	for _, pair := range pairs {
-		group.Go(func() {
-			f.waitUntil("the files are reserved", func() bool { return pair.tryReserve().IsReserved() })
-			assert.NoError(f, pair.linkFiles())
-		})
-	}
 	published := make(chan struct{})
 	var readers sync.WaitGroup
+	var snapshotCount atomic.Int64
 	for reader := range readerCount {
 		readers.Go(func() {
 			for index := 0; !wait.IsClosed(published); index++ {
 				checksums, err := f.readPinnedPair(f.Context(), fmt.Sprint("-", reader, "-", index))
 				assert.NoError(f, err)
 				assert.Equal(f, checksums[0], checksums[1])
+				snapshotCount.Add(1)
 			}
+		})
+	}
+	f.waitUntil("the snapshots overlap", func() bool { return snapshotCount.Load() > readerCount })
+	var group sync.WaitGroup
+	for _, pair := range pairs {
+		group.Go(func() {
+			f.waitUntil("the files are reserved", func() bool { return pair.tryReserve().IsReserved() })
+			assert.NoError(f, pair.linkFiles())
 		})
 	}
 	group.Wait()

@@ -16,6 +16,8 @@ var packageMutants = []Mutant{
 	{Name: "no-output-placement-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "if result.PlacementEpoch < w.header.PlacementEpoch {", "if false {"}}},
 	{Name: "no-closed-job-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "!state.Open && len(batch.Results) > 0", "false"}}},
 	{Name: "no-publication-epoch", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/objects.go", `jobID != "" && condition.JobEpoch <`, "false && condition.JobEpoch <"}}},
+	{Name: "no-reservation-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/mutation.go", "if m.changesReservedKey(mutation) {", "if false {"}}},
+	{Name: "no-wait-for-reservations", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/barrier.go", "if m.hasReservedKey(", "if false && m.hasReservedKey("}}},
 	{Name: "no-final-count", Tests: lostResultsTests, Edits: []Edit{{"internal/job/scheduler/end.go", "; storedCount < expectedCount {", "; false {"}}},
 
 	{Name: "no-deadline", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/mutation.go", "if m.isLate(mutation) {", "if false {"}}},

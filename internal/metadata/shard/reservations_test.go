@@ -1,0 +1,131 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const stagingPrefix = "staged/"
+
+// reservationScenario applies one mutation an entry, keeps all sequences open, and restarts the machine after each.
+type reservationScenario struct {
+	*testReplica
+	index uint64
+}
+
+func newReservationScenario(t *testing.T, keys ...string) *reservationScenario {
+	s := &reservationScenario{testReplica: newTestReplica(t)}
+	for _, key := range keys {
+		s.putKey(stagingPrefix + key)
+	}
+	return s
+}
+
+func (s *reservationScenario) applyOperation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
+	s.index++
+	command := newCommand(s.t, s.index, mutation)
+	for distance := uint64(2); distance <= s.index; distance++ {
+		command.Progress.OpenDistances = append(command.Progress.OpenDistances, distance)
+	}
+	defer s.restartMachine()
+	return s.applyCommand(s.index, command)[0]
+}
+
+func (s *reservationScenario) putKey(key string) metadatapb.Code {
+	return s.applyOperation(newPut(s.index+1, key)).GetCode()
+}
+
+func newFileBatch(keys ...string) *metadatapb.FileBatch {
+	batch := &metadatapb.FileBatch{JobId: "job", Epoch: 1, StagingBucketId: testBucketID, StagingPrefix: stagingPrefix}
+	for _, key := range keys {
+		batch.Files = append(batch.Files, &metadatapb.StagedFile{Key: key, Id: key})
+	}
+	return batch
+}
+
+func (s *reservationScenario) reserveFiles(batch *metadatapb.FileBatch) *metadatapb.Outcome {
+	return s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: batch}})
+}
+
+func (s *reservationScenario) linkFiles(keys ...string) *metadatapb.Outcome {
+	return s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: newFileBatch(keys...)}})
+}
+
+func (s *reservationScenario) beginHold(id string, priority int64, key string) {
+	keys := []*metadatapb.NamedKey{{Bucket: &metadatapb.BucketRef{Id: testBucketID, Generation: 1}, Key: key}}
+	hold := &metadatapb.BeginHold{SnapshotId: id, Attempt: 1, Priority: priority, Keys: keys}
+	s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_BeginHold{BeginHold: hold}})
+}
+
+func (s *reservationScenario) endHold(id string) {
+	end := &metadatapb.EndHold{SnapshotId: id, Attempt: 1}
+	require.Nil(s.t, s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_EndHold{EndHold: end}}))
+}
+
+func (s *reservationScenario) isGranted(id string) bool {
+	return s.machine.pins[id].State == metadatapb.PinState_PIN_STATE_HELD
+}
+
+func (s *reservationScenario) findObject(key string) *metadatapb.Object {
+	return getRow[metadatapb.Object](&s.machine.rowReader, makeKey(tableObject, testBucketID, key))
+}
+
+func TestLinkRenamesTheStagedObject(t *testing.T) {
+	s := newReservationScenario(t, "a")
+	staged := s.findObject(stagingPrefix + "a")
+	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_NO_SUCH_KEY}, s.linkFiles("a").ResultCodes, "a link needs a reservation")
+	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_OK, metadatapb.Code_CODE_NO_SUCH_KEY}, s.reserveFiles(newFileBatch("a", "b")).ResultCodes)
+	require.Equal(t, metadatapb.Code_CODE_KEY_RESERVED, s.putKey("a"))
+	require.Nil(t, s.linkFiles("a"))
+
+	require.Nil(t, s.findObject(stagingPrefix+"a"))
+	require.Equal(t, staged.Blob.String(), s.findObject("a").Blob.String())
+	require.EqualValues(t, 1, s.machine.getBucket(testBucketID, false).ObjectCount)
+	require.Empty(t, s.dumpRows(tableGarbage, tableGarbage))
+	for _, ownerKey := range s.dumpRows(tableCopy, tableCopy) {
+		require.Equal(t, string(makeKey(tableObject, testBucketID, "a")), ownerKey)
+	}
+	require.Equal(t, metadatapb.Code_CODE_OK, s.putKey("a"))
+}
+
+func TestHoldQueuesBehindAReservation(t *testing.T) {
+	s := newReservationScenario(t, "a", "b")
+	require.Nil(t, s.reserveFiles(newFileBatch("a")))
+	s.beginHold("of a", 1, "a")
+	s.beginHold("of b", 1, "b")
+	require.Equal(t, []bool{false, true}, []bool{s.isGranted("of a"), s.isGranted("of b")})
+	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_KEY_HELD}, s.reserveFiles(newFileBatch("b")).ResultCodes)
+	require.Nil(t, s.linkFiles("a"))
+	require.True(t, s.isGranted("of a"))
+	require.Equal(t, s.findObject("a").Index, s.machine.pins["of a"].Index)
+}
+
+func TestWaitingReservationPrecedesLaterHoldsAndWrites(t *testing.T) {
+	s := newReservationScenario(t, "a")
+	s.beginHold("older", 1, "a")
+	batch := newFileBatch("a")
+	batch.WaitsForHolds = true
+	require.Equal(t, metadatapb.Code_CODE_DEFERRED, s.reserveFiles(batch).Code)
+	require.Equal(t, metadatapb.Code_CODE_DEFERRED, s.putKey("a"))
+	s.beginHold("younger", 2, "a")
+	s.endHold("older")
+	require.False(t, s.isGranted("younger"))
+	require.Nil(t, s.findObject("a"), "the deferred write must be sent again")
+
+	s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_CloseJob{CloseJob: "job"}})
+	require.True(t, s.isGranted("younger"))
+	require.Empty(t, s.dumpRows(tableReservation, tableReservation))
+}
+
+func TestRestoreEndsAllReservations(t *testing.T) {
+	s := newReservationScenario(t, "a")
+	require.Nil(t, s.reserveFiles(newFileBatch("a")))
+	s.index++
+	s.applyCommand(s.index, &metadatapb.Command{Version: FormatVersion, Restored: true})
+	require.Equal(t, metadatapb.Code_CODE_OK, s.putKey("a"))
+	// The staged object's copies may be gone.
+	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_NO_SUCH_KEY}, s.reserveFiles(newFileBatch("a")).ResultCodes)
+}
