@@ -336,7 +336,7 @@ func requestSuccessor(ctx context.Context, member *cluster.Member, report *conse
 }
 
 // runSaves is not awaited by deletions. An old mark detects less, and at worst makes the node keep its copies again.
-// The last save starts after k.ctx has ended, so a clean stop loses no mark that arrived during a pause.
+// The last save starts after k.ctx has ended, so after a clean stop the marks cover every write that the node has confirmed.
 func (k *markKeeper) runSaves(file *markFile) {
 	for hasFailed, isLastSave := false, false; !isLastSave; {
 		select {
@@ -345,6 +345,11 @@ func (k *markKeeper) runSaves(file *markFile) {
 		}
 		isLastSave = k.ctx.Err() != nil
 		k.mutex.Lock()
+		if isLastSave {
+			for group := range k.marks {
+				k.advanceToConfirmedEntry(consensus.GroupID(group))
+			}
+		}
 		state := &maintenancepb.MarkState{Marks: slices.Clone(k.marks)}
 		for writer := range maps.Keys(k.keptSequences) {
 			state.Kept = append(state.Kept, &blobpb.WriteID{Shard: writer.shard, Writer: writer.writer, Sequence: k.keptSequences[writer]})

@@ -483,3 +483,17 @@ func TestEmptiedControlGroupKeepsAStorageNodeThatIsDown(t *testing.T) {
 	})
 	require.NotNil(t, f.objects.Member.GetMap().GetNode(rpc.ComputeNodeID(stopped)))
 }
+
+// A mark is renewed only twice a second, so the stop comes first.
+func TestGatewayThatStopsSavesAMarkOfItsLastWrite(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	name := f.objects.Member.GetTransport().Self().Name
+	f.putObject("key", []byte("data"))
+	term, _, index := f.objects.Metadata.GetConfirmedEntry(0)
+	f.StopNode(name)
+	mark := maintenance.ReadSavedMarks(f.GetConfig(name).DataDirectory)[1]
+	if mark.Term < term {
+		mark = mark.Later
+	}
+	require.GreaterOrEqual(t, mark.GetIndex(), index)
+}
