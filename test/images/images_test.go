@@ -43,6 +43,7 @@ func TestImages(t *testing.T) {
 		{"names and digests", testNamesAndDigests}, {"sharing", testSharing}, {"registry", testRegistry},
 		{"prefix", testPrefix}, {"no bash", testImageWithoutBash}, {"quota", testQuota}, {"default", testDefaultImage},
 		{"pins", func(t *testing.T, administrator session) { testPins(t, administrator, storageNodes) }},
+		{"restore", testRestore},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {
 			administrator := administrator
