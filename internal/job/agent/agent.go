@@ -18,6 +18,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
+	_ "github.com/mobula-store/mobula/internal/job/command" // It registers the sandbox's driver.
 	"github.com/mobula-store/mobula/internal/job/image"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox"

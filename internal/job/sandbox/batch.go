@@ -61,7 +61,7 @@ func (s *Sandbox) RunBatch(ctx context.Context, command string, inputs []BatchIn
 	return results, s.runner.lastReply.IsDeclined, nil
 }
 
-func (r *runner) runBatch(requests []*sandboxpb.Request) (*sandboxpb.Reply, error) {
+func (r *Runner) runBatch(requests []*sandboxpb.Request) (*sandboxpb.Reply, error) {
 	batch, start, outputSize := &sandboxpb.Reply{}, time.Now(), 0
 	for _, request := range requests {
 		task := newExecution(r, request)

@@ -28,7 +28,7 @@ const (
 	maxCPUQuotaMicroseconds = 1 << 40
 
 	// runnerMemoryBytes is added to the memory limit, for the runner's heap, the inline input and idle persistent processes.
-	runnerMemoryBytes = 8<<20 + maxPersistentBytes
+	runnerMemoryBytes = 8<<20 + maxResidentBytes
 )
 
 var cgroupControllers = []string{"memory", "cpu", "pids"}

@@ -98,7 +98,7 @@ func TestInterpreterLeavesNoMemoryToTheNextTask(t *testing.T) {
 	input := compressBytes(bytes.Repeat(generateReads(1, 15), 1000))
 	require.False(t, s.startsBash(`for n in 1 2 3 4 5 6; do zcat <"$MOBULA_INPUT_FILE" | { wc -l; }; done`, input))
 	t.Log(measureRunner() - baseline)
-	require.Less(t, measureRunner()-baseline, int64(maxIdleHeapBytes))
+	require.Less(t, measureRunner()-baseline, int64(5<<20), "the heap may keep fastpath.maxIdleHeapBytes")
 }
 
 func TestInterpreterKeepsTheShellLevel(t *testing.T) {

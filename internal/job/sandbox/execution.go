@@ -1,17 +1,15 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 const (
@@ -19,96 +17,142 @@ const (
 	// or has waited for maxOutputDelay. Then the node takes over the pipe.
 	maxInlineOutputBytes = 64 << 10
 	maxOutputDelay       = 200 * time.Millisecond
-	// A task that may have to run again holds its stdout back, and is rerun if that reaches maxProvisionalOutputBytes.
-	maxProvisionalOutputBytes = 1 << 20
-	// maxSequentialDuration bounds an execution with isSequential, isInterpreted or isBatched.
+	// A task that may have to run again holds its stdout back, and is rerun if that reaches MaxProvisionalOutputBytes.
+	MaxProvisionalOutputBytes = 1 << 20
+	// maxSequentialDuration bounds an execution with isSequential or isBatched.
 	maxSequentialDuration = time.Second
 )
 
-// execution is one task in the runner. An error ends the runner, so error paths release nothing.
-type execution struct {
-	*runner
-	request   *sandboxpb.Request
-	variables interpreter.Variables
-	// stdin is the pipe that the node has sent, or -1.
-	stdin int
+// Input is what a task reads. Its paths are empty if it has none.
+type Input struct {
+	URL, Path, Directory string
+	// Data is the content of Path, if that is in memory.
+	Data []byte
+	// Pipe is the stdin that the node has sent, or -1.
+	Pipe int
+}
+
+// Execution is one run of a task in the runner. An error ends the runner, so error paths release nothing.
+type Execution struct {
+	*Runner
+	Input Input
+
+	request *sandboxpb.Request
 	// shellDescriptors are the standard descriptors of request.Shell.
 	shellDescriptors []int
 
-	stages    []stage
+	// processes are the stages since the last Wait.
 	processes []process
-	// checker and tracer are set with hasNewProcesses, except for request.Shell.
-	checker *shell.Checker
-	tracer  *trace.Tracer
+	// observer and tracer are set with hasNewProcesses, except for request.Shell.
+	observer Observer
+	tracer   *trace.Tracer
 	// hasUnreadEvents is set if wait4 may have a result that the notifier has not announced.
 	hasUnreadEvents bool
 	// readObserver is nil if all compressed files of the task are intact.
 	readObserver *readObserver
-	// hasDecodedInput is set while decodedInput holds the output of gzip for the task's input.
-	hasDecodedInput bool
 
 	feeder   pipeFeeder
 	watchdog watchdog
 	// hasSmallInput means that stdin is a file in memory.
 	hasSmallInput bool
-	// hasNewProcesses is set once a stage has run in a process that is not persistent.
+	// hasNewProcesses is set once a stage has run in a process that is no resident.
 	hasNewProcesses bool
-	// isProvisional is set if the command is interpreted, or a stage is persistent.
-	isProvisional, isInterpreted bool
-	// isSequential is set once a process has had to end before a later stage of its pipeline could start.
-	isSequential bool
+	// isProvisional is set if the execution may become void, as with a resident. isSequential implies it: see SetSequential.
+	isProvisional, isSequential bool
 	// isBatched makes the execution provisional. If it is void, fails or leaves output files, run returns no reply.
 	isBatched bool
-	// hasWrittenFiles is set once the interpreter has opened a file for writing.
+	// hasWrittenFiles is set once OpenTaskFile has opened a file for writing.
 	hasWrittenFiles bool
 	// hasOpenPipes is set once the task has needed stdoutPipe and stderrPipe.
 	hasOpenPipes bool
 	// needsRerun voids a provisional execution. The rerun takes no fast path.
 	needsRerun, isRerun bool
-	// reapedCPUTime is that of the stages that ran in new processes.
-	reapedCPUTime time.Duration
+	// err is an error that a method could not return.
+	err error
 	// limitFailure is set once the task has been killed.
 	limitFailure *sandboxpb.Failure
 	// stderrSize counts the bytes of stderr, and loggedSize those that the log has seen.
 	stderrSize, loggedSize int64
 }
 
-func newExecution(r *runner, request *sandboxpb.Request) *execution {
-	variables := interpreter.Variables{Input: string(request.InputUrl), Environment: r.planner.variables}
+func newExecution(r *Runner, request *sandboxpb.Request) *Execution {
+	input := Input{URL: string(request.InputUrl), Pipe: -1}
 	if request.HasInputTree {
-		variables.InputDirectory = inputPath
+		input.Directory = inputPath
 	}
 	if len(request.InputName) > 0 {
-		variables.InputFile = inputPath + "/" + string(request.InputName)
+		input.Path = inputPath + "/" + string(request.InputName)
 	}
 	if len(request.Files) > 0 {
-		variables.InputData = request.Files[0].Data
+		input.Data = request.Files[0].Data
 	}
-	return &execution{runner: r, request: request, variables: variables, stdin: -1, feeder: pipeFeeder{pipe: -1}}
+	return &Execution{Runner: r, Input: input, request: request, feeder: pipeFeeder{pipe: -1}}
 }
 
-func (e *execution) run() (*sandboxpb.Reply, error) {
+// IsInit reports whether the command is Spec.Init.
+func (e *Execution) IsInit() bool { return e.request.IsInit }
+
+// AllowsRerun reports whether the execution may become void. Only a task with a small, intact input is cheap to run again.
+func (e *Execution) AllowsRerun() bool { return e.hasSmallInput && !e.isRerun && e.readObserver == nil }
+
+// RequireRerun voids the execution. The task runs again in a clean workspace, and AllowsRerun is then false.
+func (e *Execution) RequireRerun() { e.needsRerun = true }
+
+// NeedsRerun reports whether the execution is void.
+func (e *Execution) NeedsRerun() bool { return e.needsRerun }
+
+// CanContinue is false once the execution is void, or has exceeded a limit.
+func (e *Execution) CanContinue() bool { return !e.needsRerun && e.limitFailure == nil && e.err == nil }
+
+// SetSequential declares that parts of the command run one after another, which bash would run together or in its own
+// memory. An orphan, any exceeded limit and maxSequentialDuration then void the execution. It needs AllowsRerun.
+func (e *Execution) SetSequential() { e.isSequential, e.isProvisional = true, true }
+
+// GetDeadline returns the end of the task's time limit.
+func (e *Execution) GetDeadline() time.Time {
+	return e.watchdog.start.Add(time.Duration(e.setup.TimeoutNanoseconds))
+}
+
+// RecordMemoryUse raises the task's peak to what the runner has used for it.
+func (e *Execution) RecordMemoryUse(size int64) {
+	e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, size)
+}
+
+// EnforceLimitsIfDue is for an executor that works without calling Wait, which is when the watchdog otherwise runs.
+func (e *Execution) EnforceLimitsIfDue() error {
+	if (e.isSequential || len(e.residents) > 0) && !time.Now().Before(e.watchdog.nextCheck) {
+		return e.enforceLimits()
+	}
+	return nil
+}
+
+// NewDiskFailure returns the failure of a task that has exceeded its disk limit.
+func (e *Execution) NewDiskFailure() *sandboxpb.Failure {
+	return newDiskFailure(e.setup.DiskLimitBytes)
+}
+
+func (e *Execution) run() (*sandboxpb.Reply, error) {
 	e.stdout, e.stderr = e.stdout[:0], e.stderr[:0]
-	e.hasSmallInput, e.watchdog = len(e.request.Files) > 0 && e.stdin < 0, newWatchdog(e.runner)
+	e.hasSmallInput, e.watchdog = len(e.request.Files) > 0 && e.Input.Pipe < 0, newWatchdog(e.Runner)
 	if e.prepareObservation(); e.isBatched && e.readObserver != nil {
 		return nil, nil
 	}
-	if err := e.runCommand(); err != nil {
-		return nil, err
+	// The executor must not take the release of the pipes for a reader that has stopped.
+	outcome, runErr := e.executor.Run(e)
+	if runErr != nil || e.err != nil {
+		return nil, errors.Join(runErr, e.err)
 	}
-	closeAll(e.stdin)
-	if e.hasNewProcesses && len(e.pool.stages) > 0 {
+	failure := outcome.Failure
+	closeAll(e.Input.Pipe)
+	if e.hasNewProcesses && len(e.residents) > 0 {
 		signalAll(unix.SIGCONT) // The task may have stopped an idle process.
 	}
-	// The checker must not take the release of the pipes for a reader that has stopped.
-	failure := e.findFailure()
 	if e.hasOpenPipes {
 		e.releasePipes()
 	}
 	e.clearLog()
-	e.needsRerun = e.needsRerun || failure != nil && e.isInterpreted // Only bash records what the command tests.
 	var left leftovers
-	// A persistent process can create nothing, but it can write to a file of Init.
+	// A resident can create nothing, but it can write to a file of Init.
 	if e.hasNewProcesses || e.hasWrittenFiles || e.workspace.isOverlay && e.hasOpenPipes {
 		if e.limitFailure == nil {
 			e.limitFailure = e.checkFreeSpace()
@@ -129,18 +173,15 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 	if e.hasOpenPipes {
 		if isOutOfMemory, err := e.hasNewOOMKills(); err != nil {
 			return nil, err
-		} else if isOutOfMemory && e.isInterpreted {
-			e.needsRerun = true // The interpreter's buffers may have been the cause.
+		} else if isOutOfMemory && e.isSequential {
+			e.needsRerun = true // The executor's buffers may have been the cause.
 		} else if isOutOfMemory {
 			e.limitFailure = newMemoryFailure(e.setup.MemoryLimitBytes)
 		}
-		e.programCPUTime = getCPUTime(unix.RUSAGE_CHILDREN) + e.pool.getCPUTime()
+		e.programCPUTime = getCPUTime(unix.RUSAGE_CHILDREN) + e.getResidentCPUTime()
 	}
 	if e.limitFailure != nil {
 		failure, e.needsRerun = e.limitFailure, false
-	}
-	if e.needsRerun && e.isSequential {
-		e.planner.current.sequencing.backOff()
 	}
 	if e.needsRerun || e.isBatched && (failure != nil || left.hasOutputFiles) {
 		if left.hasOutputFiles {
@@ -151,19 +192,16 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 		if e.isBatched {
 			return nil, nil
 		}
-		rerun := newExecution(e.runner, e.request)
+		rerun := newExecution(e.Runner, e.request)
 		rerun.isRerun = true
 		return rerun.run()
-	}
-	if failure == nil && !e.isInterpreted && e.allowsFastPaths() && e.request.Shell == nil {
-		e.planner.current.interpretation.recordPlainRun(e.reapedCPUTime)
 	}
 	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.getStderrTail()}
 	reply.StderrSize, reply.PeakMemoryBytes = e.stderrSize, max(e.watchdog.peakMemoryBytes, pageBytes)
 	if e.isProvisional && e.hasOpenPipes {
-		reply.PeakMemoryBytes = max(reply.PeakMemoryBytes, e.pool.getMemoryBytes()) // A persistent process is not reaped.
+		reply.PeakMemoryBytes = max(reply.PeakMemoryBytes, e.getResidentBytes()) // A resident is not reaped.
 	}
-	if reply.HasTestedFailure = e.checker != nil && e.checker.HasTestedFailure(); e.readObserver != nil {
+	if reply.HasTestedFailure = outcome.HasTestedFailure; e.readObserver != nil {
 		reply.Reads = e.readObserver.listReads()
 	}
 	reply.HasOutputFiles, reply.LeftWorkFiles = left.hasOutputFiles, left.hasWorkFiles
@@ -174,41 +212,25 @@ func (e *execution) run() (*sandboxpb.Reply, error) {
 }
 
 // abortForRerun voids a provisional execution, and kills its processes.
-func (e *execution) abortForRerun() {
+func (e *Execution) abortForRerun() {
 	e.needsRerun = true
 	signalAll(unix.SIGKILL)
 }
 
-func openForReading(path string) (int, error) {
-	descriptor, err := unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return -1, &os.PathError{Op: "open", Path: path, Err: err}
-	}
-	return descriptor, nil
-}
-
-func getShellStatus(status unix.WaitStatus, executeError unix.Errno) int {
-	const notFoundStatus = 127
-	if executeError == unix.ENOENT {
-		return notFoundStatus
-	}
-	return shell.GetStatus(status)
-}
-
-func (e *execution) enforceLimits() (err error) {
+func (e *Execution) enforceLimits() (err error) {
 	failure, err := e.watchdog.check()
 	if failure == nil && e.hasNewProcesses {
 		failure = e.checkFreeSpace()
 	}
-	// The watchdog cannot tell the descriptors that the runner has sent to a persistent process from the task's own.
+	// The watchdog cannot tell the descriptors that the runner has sent to a resident from the task's own.
 	mayBeSpurious := e.isProvisional && failure.GetCode() == string(api.DiskLimitExceeded)
 	// Stages that run one after another may wait, or work on, where concurrent ones would have ended. A batch holds up other tasks.
-	if mayBeSpurious || (e.isSequential || e.isInterpreted || e.isBatched) && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
+	if mayBeSpurious || (e.isSequential || e.isBatched) && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
 		e.needsRerun = true
 	} else if e.limitFailure == nil {
 		e.limitFailure = failure
 	}
-	// A stage that failed in a subshell does not end the main shell, and a stage may wait forever for a persistent one that was killed.
+	// A stage that failed in a subshell does not end the main shell, and a stage may wait forever for a resident that was killed.
 	if e.limitFailure != nil || e.needsRerun || e.hasFailedStage() {
 		signalAll(unix.SIGKILL)
 	}
@@ -223,7 +245,7 @@ func (e *execution) enforceLimits() (err error) {
 func signalAll(signal unix.Signal) { _ = unix.Kill(-1, signal) }
 
 // hasNewOOMKills reports whether the memory limit has killed a process since the last call.
-func (r *runner) hasNewOOMKills() (bool, error) {
+func (r *Runner) hasNewOOMKills() (bool, error) {
 	if r.oomFile < 0 {
 		return false, nil
 	}

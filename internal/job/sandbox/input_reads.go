@@ -8,11 +8,9 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/filter"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/sandbox/reads"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // This is the runner's side of the rule on damaged inputs (damaged_inputs.go). It checks the files in memory before the task
@@ -28,7 +26,7 @@ const (
 type readerKey struct {
 	path string
 	// process is nil if the reader is unknown.
-	process *shell.Process
+	process Reader
 	// stdoutName is what /proc calls the stdout of the process.
 	stdoutName string
 }
@@ -36,16 +34,16 @@ type readerKey struct {
 // readObserver is the trace.SyscallObserver of a task.
 type readObserver struct {
 	*reads.Observer
-	// checker is set before the first process starts.
-	checker *shell.Checker
-	ranges  map[readerKey][]inputcheck.Range
+	// processes is set before the first process starts.
+	processes Observer
+	ranges    map[readerKey][]inputcheck.Range
 	// pipeReaders has the processes that have ended with a pipe as their stdin, by its name in /proc.
-	pipeReaders     map[string][]*shell.Process
+	pipeReaders     map[string][]Reader
 	pipeReaderCount int
 }
 
 func newReadObserver(paths []string) *readObserver {
-	o := &readObserver{ranges: map[readerKey][]inputcheck.Range{}, pipeReaders: map[string][]*shell.Process{}}
+	o := &readObserver{ranges: map[readerKey][]inputcheck.Range{}, pipeReaders: map[string][]Reader{}}
 	o.Observer = reads.NewObserver(paths, o.recordRead)
 	return o
 }
@@ -58,14 +56,14 @@ func readDescriptorName(pid, descriptor int) string {
 // InspectExit adds to the method of reads.Observer.
 func (o *readObserver) InspectExit(pid, threadID int) {
 	o.Observer.InspectExit(pid, threadID)
-	name, process := readDescriptorName(threadID, 0), o.checker.GetProcess(pid)
+	name, process := readDescriptorName(threadID, 0), o.processes.GetReader(pid)
 	if strings.HasPrefix(name, "pipe:") && process != nil && o.pipeReaderCount < maxReaderCount {
 		o.pipeReaders[name], o.pipeReaderCount = append(o.pipeReaders[name], process), o.pipeReaderCount+1
 	}
 }
 
 // prepareObservation sets e.readObserver, unless each compressed file of the task is intact.
-func (e *execution) prepareObservation() {
+func (e *Execution) prepareObservation() {
 	// Only a task whose files are intact takes a fast path, after which it may run again.
 	if e.setup.AllowsDamagedInputs || e.request.Shell != nil || e.isRerun {
 		return
@@ -75,7 +73,7 @@ func (e *execution) prepareObservation() {
 		paths = append(paths, string(path))
 	}
 	for index, file := range e.request.Files {
-		if index == 0 && e.decodeInput(file.Data) {
+		if index == 0 && e.executor.DecodeInput(file.Data) {
 			continue
 		}
 		if damage, err := inputcheck.CheckSmall(file.Data); damage != nil || err != nil || isEmptyCompressedFile(string(file.Name), len(file.Data)) {
@@ -87,20 +85,11 @@ func (e *execution) prepareObservation() {
 	}
 }
 
-// decodeInput reports whether data is intact gzip that the filter accepts. It keeps the output for that filter.
-func (e *execution) decodeInput(data []byte) bool {
-	format := inputcheck.DetectFormat(data)
-	if format == inputcheck.Gzip || format == inputcheck.BGZF && inputcheck.HasBGZFStructure(data) {
-		e.decodedInput, e.hasDecodedInput = filter.DecodeGzip(e.decodedInput, data)
-	}
-	return e.hasDecodedInput
-}
-
 func (o *readObserver) recordRead(read reads.Read) {
-	if read.Start == read.End && !isDecompressorOfGrep(read.PID) {
+	if read.Start == read.End && !o.isDecompressorOfGrep(read.PID) {
 		return
 	}
-	key := readerKey{read.Path, o.checker.GetProcess(read.PID), readDescriptorName(read.PID, 1)}
+	key := readerKey{read.Path, o.processes.GetReader(read.PID), readDescriptorName(read.PID, 1)}
 	if o.ranges[key] == nil && len(o.ranges) >= maxReaderCount {
 		key = readerKey{path: read.Path}
 	}
@@ -122,16 +111,14 @@ func limitRanges(ranges []inputcheck.Range) []inputcheck.Range {
 
 // isDecompressorOfGrep reports whether zgrep or a similar script has started pid. Those pass -f without their user's
 // request, with which a decompressor accepts an empty file.
-func isDecompressorOfGrep(pid int) bool {
-	readName := func(pid int64) string {
-		name, _ := os.ReadFile("/proc/" + strconv.FormatInt(pid, 10) + "/comm")
-		return strings.TrimSuffix(string(name), "\n")
-	}
+func (o *readObserver) isDecompressorOfGrep(pid int) bool {
 	parentPID := parseField(new(procBuffer).read("/proc/"+strconv.Itoa(pid)+"/status"), "\nPPid:")
-	return shell.IsDecompressor(readName(int64(pid))) && strings.HasSuffix(readName(parentPID), "grep")
+	parentName, _ := os.ReadFile("/proc/" + strconv.FormatInt(parentPID, 10) + "/comm")
+	reader := o.processes.GetReader(pid)
+	return reader != nil && reader.IsDecompressor() && strings.HasSuffix(string(parentName), "grep\n")
 }
 
-// listReads follows the checker's Finish.
+// listReads follows Executor.Run.
 func (o *readObserver) listReads() (listed []*sandboxpb.FileReads) {
 	type fileRanges struct{ tested, checked, untested []inputcheck.Range }
 	files := map[string]fileRanges{}
@@ -143,9 +130,9 @@ func (o *readObserver) listReads() (listed []*sandboxpb.FileReads) {
 			readers = append(readers, key.process)
 		}
 		switch {
-		case slices.ContainsFunc(readers, (*shell.Process).HasTestedFailure):
+		case slices.ContainsFunc(readers, Reader.HasTestedFailure):
 			file.tested = append(file.tested, ranges...)
-		case slices.ContainsFunc(readers, (*shell.Process).OnlyChecksInput):
+		case slices.ContainsFunc(readers, Reader.OnlyChecksInput):
 			file.checked = append(file.checked, ranges...)
 		default:
 			file.untested = append(file.untested, ranges...)

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
@@ -105,15 +104,27 @@ func (h *runnerHandle) runShell(request *sandboxpb.Request, s *Shell) (*sandboxp
 	return h.executeRequest(request, io.Discard, descriptors...)
 }
 
-// startShell starts bash in its own session, as the task's only stage.
-func (e *execution) startShell(variables interpreter.Variables) error {
+// IsInteractive reports whether the task is a Shell, which has no command of Executor.SetCommand.
+func (e *Execution) IsInteractive() bool { return e.request.Shell != nil }
+
+// ErrNoBash means that the image has no bash.
+var ErrNoBash = errors.New("the image has no bash")
+
+// StartShell starts the bash of an interactive task in its own session, untraced. It needs no PrepareProcesses.
+func (e *Execution) StartShell() error {
 	defer closeAll(e.shellDescriptors...)
+	if e.Environment.BashPath == "" {
+		return ErrNoBash
+	}
+	if err := e.PrepareProcesses(); err != nil {
+		return err
+	}
 	request := e.request.Shell
 	attributes := &syscall.ProcAttr{Sys: &syscall.SysProcAttr{Setsid: true, Setctty: len(request.TerminalType) > 0}}
 	for _, descriptor := range e.shellDescriptors {
 		attributes.Files = append(attributes.Files, uintptr(descriptor))
 	}
-	for _, entry := range e.planner.buildEnvironment(variables) {
+	for _, entry := range e.BuildEnvironment() {
 		attributes.Env = append(attributes.Env, unix.BytePtrToString(entry))
 	}
 	if attributes.Sys.Setctty {
@@ -123,8 +134,8 @@ func (e *execution) startShell(variables interpreter.Variables) error {
 	if len(request.Command) > 0 {
 		arguments = append(arguments, "-c", string(request.Command))
 	}
-	pid, err := syscall.ForkExec(e.planner.bashPath, arguments, attributes)
+	pid, err := syscall.ForkExec(e.Environment.BashPath, arguments, attributes)
 	e.startTracing()
-	e.stages, e.processes = []stage{{name: "bash"}}, []process{{pid: pid, status: -1}}
+	e.processes = []process{{pid: pid, request: &spawnRequest{}, Exit: Exit{Stage: Stage{Name: "bash", Count: 1}, Status: -1}}}
 	return err
 }

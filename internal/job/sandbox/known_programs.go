@@ -22,10 +22,6 @@ var debianPackages = map[string]string{
 	"column": "bsdextrautils", "rev": "util-linux",
 }
 
-func hasFastPath(name string) bool {
-	return name == "bash" || slices.Contains(persistentPrograms, name)
-}
-
 // computeProgramDigest returns "" if the file cannot be read.
 func computeProgramDigest(path string) string {
 	file, err := os.Open(path)
@@ -42,8 +38,8 @@ func computeProgramDigest(path string) string {
 
 // listHostProgramDigests returns "DIGEST NAME" for each of the node's system programs that has a fast path.
 var listHostProgramDigests = sync.OnceValue(func() (digests []string) {
-	for _, name := range append([]string{"bash"}, persistentPrograms...) {
-		if path := findProgram("/usr/bin:/bin", name); getProgramName(path) == name {
+	for _, name := range driver.FastPathPrograms {
+		if path := findProgram("/usr/bin:/bin", name); GetProgramName(path) == name {
 			digests = append(digests, computeProgramDigest(path)+" "+name)
 		}
 	}
@@ -56,7 +52,9 @@ type programRegistry struct {
 	isKnownByPath map[string]bool
 }
 
-// isKnown reports whether a fast path may take the file at path for the program of its name.
+// IsKnownProgram reports whether a fast path may take the file at path for the program of its name.
+func (r *Runner) IsKnownProgram(path string) bool { return r.programs.isKnown(path) }
+
 func (r *programRegistry) isKnown(path string) bool {
 	if len(r.root.Image) == 0 {
 		return true
@@ -70,8 +68,8 @@ func (r *programRegistry) isKnown(path string) bool {
 }
 
 func (r *programRegistry) identifyProgram(path string) bool {
-	name := getProgramName(path)
-	if _, err := os.Stat("/etc/ld.so.preload"); err == nil || !hasFastPath(name) {
+	name := GetProgramName(path)
+	if _, err := os.Stat("/etc/ld.so.preload"); err == nil || !slices.Contains(driver.FastPathPrograms, name) {
 		return false
 	}
 	digest := computeProgramDigest(path)

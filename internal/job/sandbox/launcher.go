@@ -31,15 +31,6 @@ const (
 // runnerCapabilities are held inside the sandbox's user namespace only.
 var runnerCapabilities = []uintptr{unix.CAP_SYS_ADMIN, unix.CAP_DAC_OVERRIDE, unix.CAP_FOWNER, unix.CAP_SYS_PTRACE, unix.CAP_SYS_NICE, unix.CAP_NET_ADMIN}
 
-func init() {
-	// A runner's limits and credentials are set on its main thread, to which init is bound. Starting here
-	// also skips the initialization of the binary's later packages, which is half of a runner's start.
-	if len(os.Args) > 0 && os.Args[0] == runnerName {
-		serveTasks()
-		syscall.Exit(0)
-	}
-}
-
 // RunChildIfRequested takes over the process if it was started as this package's
 // launcher. main, and TestMain of tests that build sandboxes, call it first.
 func RunChildIfRequested() {

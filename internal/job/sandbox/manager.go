@@ -9,6 +9,8 @@
 // The launcher exits when the node's socket closes, the runners die with the launcher, and the
 // kernel kills a PID namespace with its PID 1, so nothing outlives the node.
 //
+// What a command means is left to a Driver, which gets an Execution for each task in the runner.
+//
 // A small task costs no namespace, mount or cgroup operation: those take kernel-global locks. Instead
 // the runner checks after each task that nothing is left, and cleans up only if something is.
 //
@@ -75,6 +77,9 @@ type Manager struct {
 // NewManager removes what a killed node has left, and builds a trial sandbox.
 // If that fails, the error says what to enable.
 func NewManager(config Config) (*Manager, error) {
+	if driver.NewExecutor == nil {
+		return nil, errNoDriver
+	}
 	if err := checkToolDirectories(config.ToolDirectories); err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ type linkResolver struct {
 
 // resolveOutputLinks leaves only regular files and directories in the output directory, or returns the task's failure.
 // It follows the end of all processes of a successful task, and precedes the reset of its directories.
-func (e *execution) resolveOutputLinks() (*sandboxpb.Failure, error) {
+func (e *Execution) resolveOutputLinks() (*sandboxpb.Failure, error) {
 	if e.request.IsInit || e.request.Shell != nil || e.workspace.output.isClean() {
 		return nil, nil
 	}

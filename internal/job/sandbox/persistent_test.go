@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -57,7 +58,7 @@ func (s testSandbox) listPersistentPrograms() []string {
 // newPersistentSandbox skips the test where no process can be persistent.
 func (f *fixture) newPersistentSandbox(spec Spec) testSandbox {
 	s := f.newSandbox(spec)
-	if _, failure := s.runTask(newTask("ldd --version | grep -i -e glibc -e 'gnu libc'", nil)); !supportsPersistence || failure != nil {
+	if _, failure := s.runTask(newTask("ldd --version | grep -i -e glibc -e 'gnu libc'", nil)); runtime.GOARCH != "amd64" || failure != nil {
 		f.Skip("persistent processes need amd64 and glibc")
 	}
 	return s
@@ -157,7 +158,7 @@ func TestRerunRepeatsNoOutput(t *testing.T) {
 	s.requirePrograms("perl")
 	// The input is the size of the output, and then an action.
 	const command = `perl -e '($size, $action) = split / /, <STDIN>; $| = 1; print "x" x $size; print STDERR "once"; eval $action'`
-	for _, size := range []int{10, maxInlineOutputBytes, 3 * maxInlineOutputBytes, maxProvisionalOutputBytes, 3 * maxProvisionalOutputBytes} {
+	for _, size := range []int{10, maxInlineOutputBytes, 3 * maxInlineOutputBytes, MaxProvisionalOutputBytes, 3 * MaxProvisionalOutputBytes} {
 		for _, action := range []string{"", "system('true')", "kill(11,$$)"} {
 			s := s.newSandbox(Spec{})
 			s.warmUp(command, "perl")

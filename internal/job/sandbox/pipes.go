@@ -23,8 +23,58 @@ func newIovec(buffer []byte) unix.Iovec {
 	return unix.Iovec{Base: &buffer[0], Len: uint64(len(buffer))}
 }
 
-// prepareProcesses provides what only a task with a process needs.
-func (e *execution) prepareProcesses() error {
+// GetNullDevice returns a descriptor of /dev/null.
+func (r *Runner) GetNullDevice() int { return r.nullDevice }
+
+// GetOutputPipes returns the write ends of the task's stdout and stderr. It follows PrepareProcesses.
+func (e *Execution) GetOutputPipes() (stdout, stderr int) { return e.stdoutPipe[1], e.stderrPipe[1] }
+
+// WriteStdout adds to the task's stdout, while no process runs. It voids the execution beyond MaxProvisionalOutputBytes.
+func (e *Execution) WriteStdout(data []byte) {
+	e.stdout = append(e.stdout, data...)
+	e.needsRerun = e.needsRerun || len(e.stdout) > MaxProvisionalOutputBytes
+}
+
+// WriteStderr is WriteStdout for stderr, with a lower limit.
+func (e *Execution) WriteStderr(data []byte) {
+	if len(e.stderr)+len(data) > stderrLogBytes {
+		e.needsRerun = true
+		return
+	}
+	e.stderr, e.stderrSize = append(e.stderr, data...), e.stderrSize+int64(len(data))
+}
+
+// GetStdoutSize returns how much stdout a provisional execution has so far.
+func (e *Execution) GetStdoutSize() int { return len(e.stdout) }
+
+// CutStdout removes and returns what follows that size. The result is valid until the next write.
+func (e *Execution) CutStdout(size int) (removed []byte) {
+	e.stdout, removed = e.stdout[:size], e.stdout[size:]
+	return removed
+}
+
+// OpenDataPipe returns the read end of a pipe that delivers data. isFed says that data does not fit, so that Wait feeds the rest.
+// A second such pipe voids the execution.
+func (e *Execution) OpenDataPipe(data []byte) (descriptor int, isFed bool, err error) {
+	pipe, err := newPipe()
+	if err != nil {
+		return -1, false, err
+	}
+	var feeder pipeFeeder
+	if err = feeder.start(pipe[1], data); feeder.pipe >= 0 && e.feeder.pipe < 0 {
+		e.feeder, isFed = feeder, true
+	} else if feeder.pipe >= 0 {
+		e.needsRerun = true
+		feeder.close()
+	}
+	return pipe[0], isFed, err
+}
+
+// GetUnfedSize returns how much of its data Wait has not written to that pipe.
+func (e *Execution) GetUnfedSize() int { return len(e.feeder.data) }
+
+// PrepareProcesses provides what only a task with a process needs.
+func (e *Execution) PrepareProcesses() error {
 	if e.hasOpenPipes {
 		return nil
 	}
@@ -35,8 +85,8 @@ func (e *execution) prepareProcesses() error {
 	return e.openPipes()
 }
 
-// openPipes reuses the pipes of a task that ran only in persistent processes, which can change nothing but their flags.
-func (r *runner) openPipes() (err error) {
+// openPipes reuses the pipes of a task that ran only in residents, which can change nothing but their flags.
+func (r *Runner) openPipes() (err error) {
 	if r.hasPipes {
 		_, stdoutErr := unix.FcntlInt(uintptr(r.stdoutPipe[1]), unix.F_SETFL, 0)
 		_, stderrErr := unix.FcntlInt(uintptr(r.stderrPipe[1]), unix.F_SETFL, 0)
@@ -49,7 +99,7 @@ func (r *runner) openPipes() (err error) {
 }
 
 // readStdout reads all that the pipe holds, or transfers it.
-func (e *execution) readStdout() error {
+func (e *Execution) readStdout() error {
 	for {
 		if len(e.stdout) < cap(e.stdout) {
 			if e.stdout = readPipe(e.stdoutPipe[0], e.stdout); len(e.stdout) < cap(e.stdout) {
@@ -59,8 +109,8 @@ func (e *execution) readStdout() error {
 		switch {
 		case !e.isProvisional:
 			return e.transferStdout()
-		case len(e.stdout) < maxProvisionalOutputBytes:
-			e.stdout = slices.Grow(e.stdout, maxProvisionalOutputBytes-len(e.stdout))
+		case len(e.stdout) < MaxProvisionalOutputBytes:
+			e.stdout = slices.Grow(e.stdout, MaxProvisionalOutputBytes-len(e.stdout))
 		default:
 			e.stdout = e.stdout[:0]
 			e.abortForRerun()
@@ -69,7 +119,7 @@ func (e *execution) readStdout() error {
 }
 
 // transferStdout gives the pipe to the node, which reads it until the runner closes the last write end.
-func (e *execution) transferStdout() error {
+func (e *Execution) transferStdout() error {
 	_, _ = unix.FcntlInt(uintptr(e.stdoutPipe[0]), unix.F_SETPIPE_SZ, streamBufferBytes)
 	err := e.replies.send(&sandboxpb.Reply{Stdout: e.stdout}, e.stdoutPipe[0])
 	closeAll(e.stdoutPipe[0])
@@ -78,7 +128,7 @@ func (e *execution) transferStdout() error {
 }
 
 // drainPipes reads what the ended processes have left.
-func (e *execution) drainPipes() (err error) {
+func (e *Execution) drainPipes() (err error) {
 	if e.stdoutPipe[0] >= 0 {
 		err = e.readStdout()
 	}
@@ -88,7 +138,7 @@ func (e *execution) drainPipes() (err error) {
 }
 
 // releasePipes follows the task's last drainPipes.
-func (e *execution) releasePipes() {
+func (e *Execution) releasePipes() {
 	if e.hasPipes = e.isProvisional && !e.hasNewProcesses; !e.hasPipes {
 		closeAll(e.stdoutPipe[0], e.stdoutPipe[1], e.stderrPipe[0], e.stderrPipe[1])
 	}

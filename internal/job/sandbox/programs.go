@@ -76,7 +76,7 @@ var shebangPattern = regexp.MustCompile(`^#![ \t]*([^ \t\n]+)`)
 
 // readInterpreter returns the program of a script's #! line, a binary's loader, or "".
 func readInterpreter(path string) string {
-	if match := shebangPattern.FindStringSubmatch(readHeader(path, unix.PathMax)); match != nil {
+	if match := shebangPattern.FindStringSubmatch(ReadHeader(path, unix.PathMax)); match != nil {
 		return match[1]
 	}
 	file, err := elf.Open(path)

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
@@ -23,8 +22,10 @@ const (
 // so that thread has nothing to do, yet it would poll every 20 µs to 10 ms and hand the runner's P back and forth.
 const monitorTimerSlack = time.Second
 
-// runner is the state of a sandbox's PID 1. All of it belongs to the main thread.
-type runner struct {
+// Runner is the state of a sandbox's PID 1. All of it belongs to the main thread.
+type Runner struct {
+	Environment Environment
+
 	setup    *sandboxpb.Setup
 	requests frameReader
 	replies  frameWriter
@@ -34,17 +35,12 @@ type runner struct {
 	nullDevice   int
 	logFile      int
 
-	planner   planner
+	executor  Executor
+	programs  programRegistry
 	inputs    inputStore
 	workspace workspace
-	pool      persistentPool
+	residents []*Resident
 	events    processEvents
-	// links hold, in turn, what the runner passes from one stage to the next.
-	links [2]interpreter.Channel
-	// decodedInput exchanges its memory with that of links.
-	decodedInput []byte
-	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.
-	hasInterpreterGarbage bool
 	// programCPUTime is that of all processes but the runner, as of the last task that ran one.
 	programCPUTime time.Duration
 	// lastCheck is when a watchdog last looked at the sandbox's processes.
@@ -59,11 +55,11 @@ type runner struct {
 
 // serveTasks is the runner's main function. Its return kills everything in the sandbox.
 func serveTasks() {
-	r := &runner{replies: frameWriter{socket: replySocket}, oomFile: -1}
+	r := &Runner{replies: frameWriter{socket: replySocket}, oomFile: -1}
 	r.requests.receive = func(data, control []byte) (int, int, error) {
 		return receiveMessage(requestSocket, data, control)
 	}
-	r.workspace.beforeReplacement = r.pool.killProcesses
+	r.workspace.beforeReplacement = r.KillResidents
 	root, err := r.setUpRoot()
 	if err == nil {
 		err = r.setUpJob(root)
@@ -77,7 +73,7 @@ func serveTasks() {
 }
 
 // setUpRoot does all that a spare runner can do before it has a job.
-func (r *runner) setUpRoot() (*sandboxpb.Root, error) {
+func (r *Runner) setUpRoot() (*sandboxpb.Root, error) {
 	root := &sandboxpb.Root{}
 	descriptors, err := r.requests.read(root)
 	if err != nil {
@@ -111,7 +107,7 @@ func (r *runner) setUpRoot() (*sandboxpb.Root, error) {
 	return root, r.replies.send(&sandboxpb.Reply{})
 }
 
-func (r *runner) setUpJob(root *sandboxpb.Root) error {
+func (r *Runner) setUpJob(root *sandboxpb.Root) error {
 	r.setup = &sandboxpb.Setup{}
 	if _, err := r.requests.read(r.setup); err != nil {
 		return err
@@ -120,7 +116,8 @@ func (r *runner) setUpJob(root *sandboxpb.Root) error {
 	if err := errors.Join(r.workspace.open(r.setup), mountCoreFiles(r.setup)); err != nil {
 		return err
 	}
-	r.planner.configure(root, r.setup)
+	r.Environment, r.programs = newEnvironment(root, r.setup), programRegistry{root: root, isKnownByPath: map[string]bool{}}
+	r.executor = driver.NewExecutor(r)
 	if err := confineThread(r.setup, r.oomFile >= 0); err != nil {
 		return err
 	}
@@ -132,18 +129,15 @@ func (r *runner) setUpJob(root *sandboxpb.Root) error {
 	return r.replies.send(&sandboxpb.Reply{}, listeners...)
 }
 
-func (r *runner) serveRequest() error {
+func (r *Runner) serveRequest() error {
 	request := &sandboxpb.Request{}
-	r.pool.waitForRequest()
+	r.waitForRequest()
 	descriptors, err := r.requests.read(request)
 	if err != nil {
 		return err
 	}
 	if len(request.Command) > 0 {
-		if len(r.planner.plans) == maxCachedCommands {
-			r.pool.killProcesses()
-		}
-		if err := r.planner.setCommand(string(request.Command)); err != nil {
+		if err := r.executor.SetCommand(string(request.Command)); err != nil {
 			return err
 		}
 	}
@@ -163,15 +157,18 @@ func (r *runner) serveRequest() error {
 	return r.inputs.withdraw(request)
 }
 
-func (r *runner) runRequest(request *sandboxpb.Request, descriptors []int) (*sandboxpb.Reply, error) {
+func (r *Runner) runRequest(request *sandboxpb.Request, descriptors []int) (*sandboxpb.Reply, error) {
 	task := newExecution(r, request)
 	if request.Shell != nil {
 		task.shellDescriptors = descriptors
 	} else if len(descriptors) > 0 {
-		task.stdin = descriptors[0]
+		task.Input.Pipe = descriptors[0]
 	}
 	return task.run()
 }
+
+// GetSetup returns the job's limits and options. The caller must not change them.
+func (r *Runner) GetSetup() *sandboxpb.Setup { return r.setup }
 
 // slowMonitorThread is an optimization, so it ignores errors. The monitor is the runtime's first new thread.
 func slowMonitorThread() {

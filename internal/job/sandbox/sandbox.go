@@ -16,7 +16,6 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // File is a read-only file of a task: Data, or the node's file at Path if that is set.
@@ -200,7 +199,7 @@ func newReport(reply *sandboxpb.Reply, cpuMicroseconds int64) Report {
 func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task Task) (*api.TaskError, error) {
 	runner := s.runner
 	if task.Shell == nil && (task.Command != runner.command || task.Command == "") {
-		if err := shell.Validate(task.Command); err != nil {
+		if err := driver.Validate(task.Command); err != nil {
 			return &api.TaskError{Code: api.NonZeroExit, ExitCode: 2, Message: err.Error()}, nil
 		}
 		request.Command, runner.command = []byte(task.Command), task.Command

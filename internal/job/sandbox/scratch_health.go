@@ -57,7 +57,7 @@ func (m *Manager) CheckScratch() error {
 }
 
 // checkFreeSpace returns the failure that discards the attempt, or nil.
-func (e *execution) checkFreeSpace() *sandboxpb.Failure {
+func (e *Execution) checkFreeSpace() *sandboxpb.Failure {
 	if e.request.Shell != nil {
 		return nil
 	}

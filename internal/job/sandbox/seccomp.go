@@ -7,16 +7,13 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/seccomp"
+
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 )
 
-// Offsets in struct seccomp_data. An argument's low half comes first.
 const (
-	seccompNumberOffset       = 0
-	seccompArchitectureOffset = 4
-	seccompArgumentsOffset    = 16
-
 	x32SyscallBit = 0x40000000
 
 	// ptraceKeyArgument is the index of an argument that ptrace itself ignores.
@@ -48,79 +45,45 @@ var unavailableSyscalls = []uint32{
 	unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PIDFD_GETFD, unix.SYS_MEMFD_SECRET,
 }
 
-var allowSyscall = bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}
-
-func failSyscall(errno unix.Errno) bpf.Instruction {
-	return bpf.RetConstant{Val: unix.SECCOMP_RET_ERRNO | uint32(errno)}
-}
-
-// returnIf returns result if the loaded word passes test with any of values.
-func returnIf(test bpf.JumpTest, result bpf.Instruction, values ...uint32) (block []bpf.Instruction) {
-	for _, value := range values {
-		block = append(block, bpf.JumpIf{Cond: test, Val: value, SkipFalse: 1}, result)
-	}
-	return block
-}
-
-// loadArgument loads the low half of an argument, or with half 1 the high half.
-func loadArgument(argumentIndex, half uint32) bpf.Instruction {
-	return bpf.LoadAbsolute{Off: seccompArgumentsOffset + 8*argumentIndex + 4*half, Size: 4}
-}
-
-// checkArgument decides one system call by tests on the low half of an argument.
-func checkArgument(number, argumentIndex uint32, tests []bpf.Instruction, otherwise bpf.Instruction) []bpf.Instruction {
-	return slices.Concat([]bpf.Instruction{
-		bpf.JumpIf{Cond: bpf.JumpEqual, Val: number, SkipFalse: uint8(len(tests) + 2)},
-		loadArgument(argumentIndex, 0),
-	}, tests, []bpf.Instruction{otherwise})
-}
-
-// returnIfArgument returns result if all 64 bits of an argument, whose low half is loaded, equal value.
-func returnIfArgument(argumentIndex uint32, value uint64, result bpf.Instruction) []bpf.Instruction {
-	return slices.Concat(
-		[]bpf.Instruction{bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(value), SkipFalse: 3}, loadArgument(argumentIndex, 1)},
-		returnIf(bpf.JumpEqual, result, uint32(value>>32)))
-}
-
 // buildSeccompFilter returns a filter that the runner and its tasks share. Mounting
 // is left to the capability check, which tasks fail because they cannot create a user namespace.
 func buildSeccompFilter(hasListener bool) []bpf.Instruction {
 	architecture := map[string]uint32{"amd64": unix.AUDIT_ARCH_X86_64, "arm64": unix.AUDIT_ARCH_AARCH64}[runtime.GOARCH]
 	program := []bpf.Instruction{
-		bpf.LoadAbsolute{Off: seccompArchitectureOffset, Size: 4},
+		bpf.LoadAbsolute{Off: seccomp.ArchitectureOffset, Size: 4},
 		bpf.JumpIf{Cond: bpf.JumpEqual, Val: architecture, SkipTrue: 1},
 		bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS},
-		bpf.LoadAbsolute{Off: seccompNumberOffset, Size: 4},
+		bpf.LoadAbsolute{Off: seccomp.NumberOffset, Size: 4},
 	}
-	allow, fail := allowSyscall, failSyscall
-	denyUserNamespace := returnIf(bpf.JumpBitsSet, fail(unix.EPERM), unix.CLONE_NEWUSER)
+	allow, fail := seccomp.Allow, seccomp.Fail
+	denyUserNamespace := seccomp.ReturnIf(bpf.JumpBitsSet, fail(unix.EPERM), unix.CLONE_NEWUSER)
 
 	if hasListener {
 		// The reported mask is not the real one, so a program that restores it must not be pinned to its cores.
 		program = slices.Concat(program,
-			returnIf(bpf.JumpEqual, bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF}, unix.SYS_SCHED_GETAFFINITY),
-			returnIf(bpf.JumpEqual, fail(0), unix.SYS_SCHED_SETAFFINITY))
+			seccomp.ReturnIf(bpf.JumpEqual, bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF}, unix.SYS_SCHED_GETAFFINITY),
+			seccomp.ReturnIf(bpf.JumpEqual, fail(0), unix.SYS_SCHED_SETAFFINITY))
 	}
 
 	return slices.Concat(program,
-		returnIf(bpf.JumpBitsSet, fail(unix.ENOSYS), x32SyscallBit),
-		checkArgument(unix.SYS_CLONE, 0, denyUserNamespace, allow),
-		checkArgument(unix.SYS_UNSHARE, 0, denyUserNamespace, allow),
-		checkArgument(unix.SYS_PTRACE, ptraceKeyArgument, returnIfArgument(ptraceKeyArgument, ptraceKey, allow), fail(unix.ENOSYS)),
+		seccomp.ReturnIf(bpf.JumpBitsSet, fail(unix.ENOSYS), x32SyscallBit),
+		seccomp.CheckArgument(unix.SYS_CLONE, 0, denyUserNamespace, allow),
+		seccomp.CheckArgument(unix.SYS_UNSHARE, 0, denyUserNamespace, allow),
+		seccomp.CheckArgument(unix.SYS_PTRACE, ptraceKeyArgument, seccomp.ReturnIfArgument(ptraceKeyArgument, ptraceKey, allow), fail(unix.ENOSYS)),
 		// A process may change the resource limits of any other of its user, the runner included.
-		checkArgument(unix.SYS_PRLIMIT64, 0, returnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
-		checkArgument(unix.SYS_IOPRIO_SET, 2, returnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),
-		checkArgument(unix.SYS_FCNTL, 1, slices.Concat(
-			returnIf(bpf.JumpLessThan, allow, unix.F_SETLEASE), returnIf(bpf.JumpEqual, allow, allowedFcntls...)), fail(unix.EINVAL)),
+		seccomp.CheckArgument(unix.SYS_PRLIMIT64, 0, seccomp.ReturnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
+		seccomp.CheckArgument(unix.SYS_IOPRIO_SET, 2, seccomp.ReturnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),
+		seccomp.CheckArgument(unix.SYS_FCNTL, 1, slices.Concat(
+			seccomp.ReturnIf(bpf.JumpLessThan, allow, unix.F_SETLEASE), seccomp.ReturnIf(bpf.JumpEqual, allow, allowedFcntls...)), fail(unix.EINVAL)),
 		// Other families, such as AF_VSOCK, are not confined by a network namespace.
-		checkArgument(unix.SYS_SOCKET, 0,
-			returnIf(bpf.JumpEqual, allow, unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK), fail(unix.EAFNOSUPPORT)),
+		seccomp.CheckArgument(unix.SYS_SOCKET, 0,
+			seccomp.ReturnIf(bpf.JumpEqual, allow, unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK), fail(unix.EAFNOSUPPORT)),
 		// Preallocation could fill the disk between two checks of the watchdog. The C library falls back to writing.
-		checkArgument(unix.SYS_IOCTL, 1, returnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), slices.Concat(preallocationIoctls, inodeFlagIoctls)...), allow),
-		returnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), unix.SYS_FALLOCATE),
+		seccomp.CheckArgument(unix.SYS_IOCTL, 1, seccomp.ReturnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), slices.Concat(preallocationIoctls, inodeFlagIoctls)...), allow),
+		seccomp.ReturnIf(bpf.JumpEqual, fail(unix.EOPNOTSUPP), unix.SYS_FALLOCATE),
 		// Flushing the node's whole file system would stall its writes, and scratch need not be durable.
-		returnIf(bpf.JumpEqual, fail(0), unix.SYS_SYNC, unix.SYS_SYNCFS),
-		returnIf(bpf.JumpEqual, fail(unix.ENOSYS), unavailableSyscalls...),
+		seccomp.ReturnIf(bpf.JumpEqual, fail(0), unix.SYS_SYNC, unix.SYS_SYNCFS),
+		seccomp.ReturnIf(bpf.JumpEqual, fail(unix.ENOSYS), unavailableSyscalls...),
 		[]bpf.Instruction{allow})
 }
 

@@ -43,7 +43,7 @@ func TestDecompressionEqualsGzip(t *testing.T) {
 
 func TestFilterStartsNoProcess(t *testing.T) {
 	t.Parallel()
-	if identifyFilter(findProgram(systemPathValue, "gzip")) == "" {
+	if filter.Identify(findProgram(systemPathValue, "gzip")) == "" {
 		t.Skip("GNU gzip is not installed")
 	}
 	s := newFixture(t, Config{}).newSandbox(Spec{})

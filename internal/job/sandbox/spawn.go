@@ -2,13 +2,15 @@ package sandbox
 
 import (
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 )
 
@@ -36,32 +38,23 @@ type spawnRequest struct {
 // Unlike syscall.ForkExec it does not wait for the execve, and has no signal handlers to reset: see resetSignals.
 func cloneAndExecute(flags uintptr, request *spawnRequest) int
 
-// program is an execve call.
-type program struct {
-	path      string
-	arguments []string
-	// environment ends in nil.
-	environment []*byte
-	// substitutionCount is the number of its descriptors from interpreter.FirstSubstitutionDescriptor down.
-	substitutionCount int
+// Program is an execve call.
+type Program struct {
+	Path      string
+	Arguments []string
+	// Environment ends in nil.
+	Environment []*byte
+	// SubstitutionCount is the number of its descriptors from taskenv.FirstSubstitutionDescriptor down.
+	SubstitutionCount int
 }
 
-// process is a child of the runner.
+// process is a stage that runs in a child of the runner.
 type process struct {
-	// request is allocated on the heap, which does not move.
-	request *spawnRequest
-	pid     int
-	// status is as bash reports it, and negative until the process is reaped.
-	status int
-	// persistent is set instead of request if the stage runs in a persistent process.
-	persistent *persistentStage
-}
-
-func (p *process) getExecuteError() unix.Errno {
-	if p.request == nil {
-		return 0
-	}
-	return unix.Errno(p.request.errno)
+	Exit
+	pid int
+	// request is allocated on the heap, which does not move. resident is set instead if the stage runs in one.
+	request  *spawnRequest
+	resident *Resident
 }
 
 type spawnOptions struct {
@@ -73,28 +66,28 @@ type spawnOptions struct {
 }
 
 // spawnProcess takes the three standard descriptors, and then those of the process substitutions.
-func spawnProcess(program program, descriptors []int, options spawnOptions) (process, error) {
+func spawnProcess(program Program, descriptors []int, options spawnOptions) (process, error) {
 	for index, descriptor := range descriptors[3:] {
 		// The child inherits the copy.
-		inherited, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD, interpreter.FirstSubstitutionDescriptor-index)
+		inherited, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD, taskenv.FirstSubstitutionDescriptor-index)
 		if err != nil {
 			return process{}, err
 		}
 		defer closeAll(inherited)
-		if inherited != interpreter.FirstSubstitutionDescriptor-index {
-			program.path = "" // The runner itself uses that number, so the stage must fail.
+		if inherited != taskenv.FirstSubstitutionDescriptor-index {
+			program.Path = "" // The runner itself uses that number, so the stage must fail.
 		}
 	}
-	path, err := syscall.BytePtrFromString(program.path)
+	path, err := syscall.BytePtrFromString(program.Path)
 	if err != nil {
 		return process{}, err
 	}
-	arguments, err := syscall.SlicePtrFromStrings(program.arguments)
+	arguments, err := syscall.SlicePtrFromStrings(program.Arguments)
 	if err != nil {
 		return process{}, err
 	}
 	request := &spawnRequest{
-		path: path, arguments: unsafe.SliceData(arguments), environment: unsafe.SliceData(program.environment),
+		path: path, arguments: unsafe.SliceData(arguments), environment: unsafe.SliceData(program.Environment),
 		descriptors: [3]int(descriptors), filter: options.filter,
 	}
 	if options.tracer != nil {
@@ -105,7 +98,7 @@ func spawnProcess(program program, descriptors []int, options spawnOptions) (pro
 	}
 	pid := cloneAndExecute(unix.CLONE_VM|uintptr(unix.SIGCHLD), request)
 	if pid < 0 {
-		return process{}, fmt.Errorf("start %s: %w", program.path, unix.Errno(-pid))
+		return process{}, fmt.Errorf("start %s: %w", program.Path, unix.Errno(-pid))
 	}
 	if options.tracer != nil {
 		// The child's memory is still the runner's, which only a capability opens to a tracer.
@@ -116,5 +109,23 @@ func spawnProcess(program program, descriptors []int, options spawnOptions) (pro
 			_, _, _ = unix.RawSyscall(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&request.isHeld)), futexWakePrivate, 1)
 		}
 	}
-	return process{request: request, pid: pid, status: -1}, err
+	return process{request: request, pid: pid, Exit: Exit{Status: -1}}, err
+}
+
+// RunQuietly runs a program outside any task, without stdin and stdout. It reports whether that has exited with 0 and printed nothing.
+func (r *Runner) RunQuietly(program Program) bool {
+	messages, err := unix.MemfdCreate("messages", unix.MFD_CLOEXEC)
+	if err != nil {
+		return false
+	}
+	defer closeAll(messages)
+	child, err := spawnProcess(program, []int{r.nullDevice, r.nullDevice, messages}, spawnOptions{})
+	if err != nil {
+		return false
+	}
+	var status unix.WaitStatus
+	_, err = unix.Wait4(child.pid, &status, 0, nil)
+	runtime.KeepAlive(child.request)
+	var stat unix.Stat_t
+	return err == nil && status == 0 && unix.Fstat(messages, &stat) == nil && stat.Size == 0
 }

@@ -17,7 +17,7 @@ const (
 )
 
 // readStderr reports whether the pipe may hold more.
-func (e *execution) readStderr() bool {
+func (e *Execution) readStderr() bool {
 	if excess := len(e.stderr) - stderrLogBytes; excess > stderrLogBytes/2 {
 		e.stderr = append(e.stderr[:0], e.stderr[excess:]...)
 	}
@@ -28,7 +28,7 @@ func (e *execution) readStderr() bool {
 }
 
 // getStderrTail returns what the task's result keeps of stderr.
-func (e *execution) getStderrTail() []byte {
+func (e *Execution) getStderrTail() []byte {
 	return removeJavaNotices(e.stderr[max(0, len(e.stderr)-stderrTailBytes):])
 }
 
@@ -54,7 +54,7 @@ const (
 )
 
 // writeLog updates the log file. Only the watchdog's checks call it, so a short task pays nothing. A full disk only loses the log.
-func (e *execution) writeLog() {
+func (e *Execution) writeLog() {
 	if e.stderrSize == e.loggedSize {
 		return
 	}
@@ -66,7 +66,7 @@ func (e *execution) writeLog() {
 	_, _ = unix.Pwritev(e.logFile, [][]byte{header, data}, 0)
 }
 
-func (e *execution) clearLog() {
+func (e *Execution) clearLog() {
 	if e.loggedSize > 0 {
 		_, _ = unix.Pwrite(e.logFile, make([]byte, logHeaderBytes), 0)
 	}

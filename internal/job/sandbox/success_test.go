@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
@@ -151,7 +153,7 @@ func TestDirectExecutionMatchesBash(t *testing.T) {
 		description := fmt.Sprintf("command %q, name %q", task.Command, name)
 		command, err := shell.Parse(task.Command)
 		require.NoError(t, err, description)
-		if interpreter.ExpandPipeline(command, interpreter.Variables{InputFile: name, Input: name, Environment: map[string]string{shell.JobIDVariable: "job"}}, interpreter.Channels{{}, {}, {}}) != nil {
+		if interpreter.ExpandPipeline(command, interpreter.Variables{InputFile: name, Input: name, Environment: map[string]string{taskenv.JobIDVariable: "job"}}, interpreter.Channels{{}, {}, {}}) != nil {
 			directCount++
 		}
 		stdout, failure := s.runTask(task)

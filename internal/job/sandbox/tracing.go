@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 // recordBufferBytes is the kernel's PIPE_BUF, which bounds a record.
@@ -16,7 +17,7 @@ const recordBufferBytes = 4 << 10
 // processEvents are the sources of what a task's processes do.
 type processEvents struct {
 	notifier trace.Notifier
-	// reportPipe is the FIFO at shell.ReportPath, and records holds an incomplete record from it.
+	// reportPipe is the FIFO at taskenv.ReportPath, and records holds an incomplete record from it.
 	reportPipe int
 	records    []byte
 }
@@ -25,33 +26,32 @@ func (p *processEvents) open() error {
 	var notifierErr, pipeErr error
 	p.records = make([]byte, 0, recordBufferBytes)
 	p.notifier, notifierErr = trace.OpenNotifier()
-	p.reportPipe, pipeErr = unix.Open(shell.ReportPath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
+	p.reportPipe, pipeErr = unix.Open(taskenv.ReportPath, unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
 	return errors.Join(notifierErr, pipeErr)
 }
 
 // addReportPipe creates the FIFO that processEvents reads. Tasks can only write to it.
 func (b *rootBuilder) addReportPipe() {
-	b.apply(shell.ReportPath, func(path string) error { return unix.Mkfifo(path, 0o200) })
+	b.apply(taskenv.ReportPath, func(path string) error { return unix.Mkfifo(path, 0o200) })
 }
 
-// startTracing precedes the first process of a task that is not persistent.
-func (e *execution) startTracing() {
+// startTracing precedes the first process of a task that is no resident.
+func (e *Execution) startTracing() {
 	if e.hasNewProcesses {
 		return
 	}
 	e.hasNewProcesses, e.events.records = true, e.events.records[:0]
 	if e.request.Shell == nil {
-		e.checker = shell.NewChecker(e.planner.current.command)
-		e.checker.AllowsDamagedInputs = e.setup.AllowsDamagedInputs
-		e.tracer = trace.NewTracer(e.checker, ptraceKey)
+		e.observer = e.executor.NewObserver()
+		e.tracer = trace.NewTracer(e.observer, ptraceKey)
 	}
 	if e.readObserver != nil {
-		e.tracer.Syscalls, e.readObserver.checker = e.readObserver, e.checker
+		e.tracer.Syscalls, e.readObserver.processes = e.readObserver, e.observer
 	}
 }
 
-// readRecords passes the FIFO's records to the checker. It reads at most the capacity that a task can give the FIFO.
-func (e *execution) readRecords() {
+// readRecords passes the FIFO's records to the observer. It reads at most the capacity that a task can give the FIFO.
+func (e *Execution) readRecords() {
 	for range streamBufferBytes / recordBufferBytes {
 		records := e.events.records
 		count, _ := unix.Read(e.events.reportPipe, records[len(records):cap(records)])
@@ -61,10 +61,18 @@ func (e *execution) readRecords() {
 		records = records[:len(records)+count]
 		for bytes.IndexByte(records, 0) >= 0 || len(records) == recordBufferBytes {
 			var record []byte
-			if record, records, _ = bytes.Cut(records, []byte{0}); e.checker != nil {
-				e.checker.AddRecord(string(record))
+			if record, records, _ = bytes.Cut(records, []byte{0}); e.observer != nil {
+				e.observer.AddRecord(string(record))
 			}
 		}
 		e.events.records = append(e.events.records[:0], records...)
 	}
+}
+
+// hasFailedStage reports whether the command, which still runs, has already failed.
+func (e *Execution) hasFailedStage() bool {
+	if e.hasNewProcesses {
+		e.readRecords()
+	}
+	return e.observer != nil && e.observer.HasFailed()
 }

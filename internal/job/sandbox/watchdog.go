@@ -5,12 +5,13 @@ import (
 	"os"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"github.com/dustin/go-humanize"
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
-	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
 const (
@@ -28,7 +29,7 @@ const (
 
 // watchdog enforces one task's limits on time, disk and threads, and without cgroups those on memory and CPU.
 type watchdog struct {
-	runner           *runner
+	runner           *Runner
 	start, nextCheck time.Time
 	minInterval      time.Duration
 
@@ -42,15 +43,15 @@ type watchdog struct {
 	transit         transitMeter
 }
 
-func newWatchdog(r *runner) watchdog {
+func newWatchdog(r *Runner) watchdog {
 	now := time.Now()
 	w := watchdog{runner: r, start: now, lastCheck: now, minInterval: maxCheckInterval}
 	if r.oomFile < 0 {
 		w.cpuTime, w.minInterval = r.programCPUTime, minCheckInterval
 	}
 	w.nextCheck = now.Add(min(w.minInterval, time.Duration(r.setup.TimeoutNanoseconds)))
-	// Persistent processes outlive short tasks, so the interval runs on from one task to the next.
-	if len(r.pool.stages) == 0 {
+	// Residents outlive short tasks, so the interval runs on from one task to the next.
+	if len(r.residents) == 0 {
 		r.lastCheck = now
 	} else if due := r.lastCheck.Add(maxCheckInterval); due.Before(w.nextCheck) {
 		w.nextCheck = due
@@ -99,11 +100,11 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 	}
 	if usage.threadCount > threadLimit {
 		failure := newFailure(api.NonZeroExit, "task exceeded its limit of %d processes and threads", threadLimit)
-		failure.ExitCode = shell.SignalStatusBase + int32(unix.SIGKILL)
+		failure.ExitCode = taskenv.SignalStatusBase + int32(unix.SIGKILL)
 		return failure, nil
 	}
 	if w.runner.oomFile < 0 {
-		if usage.exceedsMemory(setup.MemoryLimitBytes+w.runner.pool.getMemoryBytes(), workspace.measureSharedMemory()) {
+		if usage.exceedsMemory(setup.MemoryLimitBytes+w.runner.getResidentBytes(), workspace.measureSharedMemory()) {
 			return newMemoryFailure(setup.MemoryLimitBytes), nil
 		}
 		w.throttleCPU(usage.cpuTime + getCPUTime(unix.RUSAGE_CHILDREN))

@@ -7,15 +7,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 )
 
 const (
-	// ReportPath is the FIFO to which the script writes the records of Checker.AddRecord. A NUL ends each.
-	ReportPath = "/mobula/report"
-
 	// mainSite has no stages. It stands for the main shell, and for a job that the command may kill.
 	mainSite = 0
 
@@ -118,7 +117,7 @@ func (c *Checker) InspectFailure(pid int, exiting trace.Process, status unix.Wai
 	if process == nil || process.isCommandShell {
 		return
 	}
-	process.name, process.status = exiting.ReadName(), GetStatus(status)
+	process.name, process.status = exiting.ReadName(), taskenv.GetStatus(status)
 	if process.status == SIGPIPEStatus {
 		c.inspectSIGPIPE(process, exiting, status.Signaled())
 	} else if status.Exited() {
@@ -135,7 +134,7 @@ func (c *Checker) AddExit(pid int, status unix.WaitStatus) {
 	delete(c.processes, pid)
 	process.decompressor.close()
 	process.decompressor = nil
-	process.setStatus(GetStatus(status))
+	process.setStatus(taskenv.GetStatus(status))
 	if status.Signaled() && slices.Contains(crashSignals, status.Signal()) {
 		failure := &StageFailure{Program: cmp.Or(process.name, "bash"), StageCount: 1, Status: process.status, HasCrashed: true}
 		c.addFinding(finding{kind: crashFinding, process: process, failure: failure})
@@ -163,7 +162,7 @@ func (c *Checker) checkJob(pid int, job *Process) {
 	switch status := job.status; {
 	case status == 0:
 		delete(c.jobs, pid)
-	case status > SignalStatusBase && status <= lastSignalStatus:
+	case status > taskenv.SignalStatusBase && status <= lastSignalStatus:
 		c.setStoppedStage(func(process *Process) *StageFailure {
 			if process == job {
 				return job.getStageFailure()
@@ -177,7 +176,7 @@ func (c *Checker) checkJob(pid int, job *Process) {
 	}
 }
 
-// AddRecord takes a record from ReportPath, which the task controls. It has the form KIND PID SITE INDEX STATUS NAME, where PID is the writer's:
+// AddRecord takes a record from taskenv.ReportPath, which the task controls. It has the form KIND PID SITE INDEX STATUS NAME, where PID is the writer's:
 //
 //	failed     the stage INDEX of SITE has not passed
 //	finished   the main shell has reached its end, so its STATUS has been checked

@@ -8,14 +8,12 @@ import (
 	"strings"
 	"syscall"
 
-	"golang.org/x/sys/unix"
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 )
 
 const (
-	// SignalStatusBase plus a signal's number is the status of a process that the signal ended.
-	SignalStatusBase = 128
 	// SIGPIPEStatus passes for any stage but a script.
-	SIGPIPEStatus = SignalStatusBase + int(syscall.SIGPIPE)
+	SIGPIPEStatus = taskenv.SignalStatusBase + int(syscall.SIGPIPE)
 	// CannotExecuteStatus is the lowest of a program for which bash has its own message.
 	CannotExecuteStatus = 126
 )
@@ -31,14 +29,6 @@ func StagePassed(program string, status int) bool {
 
 // IsSearchProgram reports whether program is a grep, which exits 1 if nothing matches.
 func IsSearchProgram(program string) bool { return slices.Contains(searchPrograms, path.Base(program)) }
-
-// GetStatus returns a process's status as bash reports it.
-func GetStatus(status unix.WaitStatus) int {
-	if status.Signaled() {
-		return SignalStatusBase + int(status.Signal())
-	}
-	return status.ExitStatus()
-}
 
 // StageFailure identifies a stage that did not pass.
 type StageFailure struct {
@@ -59,7 +49,7 @@ func (f StageFailure) String() string {
 		return f.Program + " found its input truncated or corrupt"
 	}
 	if f.HasCrashed {
-		return fmt.Sprintf("%s crashed (signal: %v)", f.Program, syscall.Signal(f.Status-SignalStatusBase))
+		return fmt.Sprintf("%s crashed (signal: %v)", f.Program, syscall.Signal(f.Status-taskenv.SignalStatusBase))
 	}
 	if f.StageCount == 1 {
 		return f.Program + " " + DescribeStatus(f.Status) + f.formatRemedy()
@@ -81,7 +71,7 @@ func (f StageFailure) formatRemedy() string {
 // DescribeStatus returns a predicate such as "exited with status 2".
 func DescribeStatus(status int) string {
 	const lastStandardSignal = 31
-	if signal := status - SignalStatusBase; signal > 0 && signal <= lastStandardSignal {
+	if signal := status - taskenv.SignalStatusBase; signal > 0 && signal <= lastStandardSignal {
 		return fmt.Sprintf("exited with status %d (signal: %v)", status, syscall.Signal(signal))
 	}
 	return fmt.Sprintf("exited with status %d", status)

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -71,7 +73,7 @@ func runObserved(t *testing.T, arguments []string, input testInput, checker *Che
 		if len(arguments) > 3 {
 			script = strings.Join(arguments[4:], "")
 		}
-		arguments = buildBashArguments(strings.NewReplacer(ReportPath, reportPath, runMarkerPath, reportPath+"-run-").Replace(script))
+		arguments = buildBashArguments(strings.NewReplacer(taskenv.ReportPath, reportPath, runMarkerPath, reportPath+"-run-").Replace(script))
 		arguments = append([]string{"sh", "-c", `kill -STOP $$; unset PWD; exec "$@"`, "sh"}, arguments...)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 )
 
 // runMarkerPath and a shell's process ID name the file of addRunMarker.
@@ -18,7 +20,7 @@ var predicatePatterns = "'" + strings.Join(predicates, "'|'") + "'"
 // foreignPrelude starts a function body. Another bash, which got the function from export -f or
 // declare -f, lacks the prelude and follows its own rules, so there the calls only keep $? and record a tested failure.
 var foreignPrelude = `_mb_check() { case $((_mb_status=$?)):${2-}:${4-} in (0:*:_mb_tested) ;; (*:[13]:_mb_tested|*:_mb_discarded) ` +
-	`printf '%s %s 0 1 %s p\0' "${4#_mb_}" "$BASHPID" "$_mb_status" 2>/dev/null >>` + ReportPath + `;; esac; return "$_mb_status"; }; ` +
+	`printf '%s %s 0 1 %s p\0' "${4#_mb_}" "$BASHPID" "$_mb_status" 2>/dev/null >>` + taskenv.ReportPath + `;; esac; return "$_mb_status"; }; ` +
 	`_mb_mark() { return; }; _mb_enter() { _mb_check; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
 	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; "$@"; }; ` +
 	`_mb_run() { "$@"; }; _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
@@ -55,7 +57,7 @@ func buildPrelude(script string, functions []string) string {
 		patterns = append(patterns, quoteWord(name))
 	}
 	return strings.NewReplacer(
-		"@REPORT_PATH@", ReportPath,
+		"@REPORT_PATH@", taskenv.ReportPath,
 		"@RUN_MARKER_PATH@", runMarkerPath,
 		"@PREDICATES@", predicatePatterns,
 		"@SEARCH_PROGRAMS@", strings.Join(searchPrograms, "|"),

@@ -1,6 +1,10 @@
 package shell
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+)
 
 // Process is what a Checker knows of one process of a task.
 type Process struct {
@@ -110,7 +114,7 @@ func (p *Process) test(isProgram bool) bool {
 	switch program := p.getLaunchedProcess(); {
 	case program.mayHaveFoundDamage, program.hasFailedCheck:
 		p.testsInput = true
-	case p.status == timeoutStatus || p.status >= CannotExecuteStatus && p.status <= SignalStatusBase || p.status == SIGPIPEStatus:
+	case p.status == timeoutStatus || p.status >= CannotExecuteStatus && p.status <= taskenv.SignalStatusBase || p.status == SIGPIPEStatus:
 	case isProgram && !IsDecompressor(program.name) && !IsSearchProgram(program.name):
 		p.testsInput = !isPlainUtility(program.name)
 	}
@@ -145,6 +149,9 @@ func (p *Process) HasTestedFailure() bool {
 		return stage.testsInput || stage.isTested && stage.status == SIGPIPEStatus
 	})
 }
+
+// IsDecompressor reports whether p is decoding a compressed format.
+func (p *Process) IsDecompressor() bool { return p.decompressor != nil }
 
 // OnlyChecksInput reports whether p has only checked a file and has failed.
 func (p *Process) OnlyChecksInput() bool { return p.hasFailedCheck }

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"mvdan.cc/sh/v3/syntax"
 )
 
@@ -28,7 +30,7 @@ var (
 	nonReaders = strings.Fields(`echo printf true false : test [ set exit pwd
 		date sleep basename dirname hostname uname nproc id printenv seq expr ls mkdir touch`)
 	// inputAliases are ways to reach the input other than reading stdin.
-	inputAliases = []string{InputFileVariable, "/input", "/dev/stdin", "/dev/fd", "/proc/", "<&"}
+	inputAliases = []string{taskenv.InputFileVariable, "/input", "/dev/stdin", "/dev/fd", "/proc/", "<&"}
 )
 
 // ReadsStdinOnce reports whether a pipe can stand in for the input file as the command's stdin: at most

@@ -7,14 +7,6 @@ import (
 	"mvdan.cc/sh/v3/syntax"
 )
 
-// The variables that describe a task.
-const (
-	InputFileVariable      = "MOBULA_INPUT_FILE"
-	InputVariable          = "MOBULA_INPUT"
-	InputDirectoryVariable = "MOBULA_INPUT_DIR"
-	JobIDVariable          = "MOBULA_JOB_ID"
-)
-
 // builtins are bash's builtins, which differ from the programs of the same name.
 // They are sorted.
 var builtins = strings.Fields(`. : [ alias bg bind break builtin caller cd command compgen complete compopt

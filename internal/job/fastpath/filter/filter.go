@@ -6,6 +6,8 @@ package filter
 
 import (
 	"bytes"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 )
@@ -59,8 +61,17 @@ var programs = map[string]program{
 	"wc":        {coreutilsMarker, "cl", "", compileWc},
 }
 
-// GetMarker returns a text that the program's file must contain for Compile to apply to it, or "" if it never applies.
-func GetMarker(name string) string { return programs[name].marker }
+// Identify returns the name of the program at path, if the system's packages installed it and this package reproduces it.
+func Identify(path string) string {
+	resolved, _ := filepath.EvalSymlinks(path)
+	directory, name := filepath.Split(resolved)
+	if marker := programs[name].marker; marker != "" && (directory == "/usr/bin/" || directory == "/bin/") && name == filepath.Base(path) {
+		if content, _ := os.ReadFile(resolved); bytes.Contains(content, []byte(marker)) {
+			return name
+		}
+	}
+	return ""
+}
 
 // Compile returns nil unless it can reproduce the program with these arguments, which omit an operand that names the input.
 func Compile(name string, arguments []string) Filter {

@@ -77,7 +77,7 @@ func TestFiltersEqualThePrograms(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			path := "/usr/bin/" + name
-			if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte(GetMarker(name))) {
+			if content, _ := os.ReadFile(path); !bytes.Contains(content, []byte(programs[name].marker)) {
 				testenv.SkipUnlessRequired(t, "GNU %s is not installed", name)
 			}
 			directory, random, comparedCount := t.TempDir(), rand.New(rand.NewPCG(1, 2)), 0

@@ -3,6 +3,8 @@ package interpreter
 import (
 	"testing"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/job/shell"
@@ -15,7 +17,7 @@ func TestExpandPipeline(t *testing.T) {
 	require.Equal(t, []Stage{
 		{Script: command.GetScript(), Arguments: []string{"zcat"}, Assignments: []string{"TZ=UTC"}, Channels: Channels{{Kind: InputFile}, adjacentStage, adjacentStage}},
 		{Script: command.GetScript(), Offset: 41, Arguments: []string{"awk", "-v", "url=s3://b/$(x) *", "$1>2", "job"}, Channels: Channels{adjacentStage, {Kind: NullDevice}, standard[1]}},
-	}, ExpandPipeline(command, Variables{InputFile: "/input/a", Input: "s3://b/$(x) *", Environment: map[string]string{shell.JobIDVariable: "job"}}, standard))
+	}, ExpandPipeline(command, Variables{InputFile: "/input/a", Input: "s3://b/$(x) *", Environment: map[string]string{taskenv.JobIDVariable: "job"}}, standard))
 }
 
 func TestComplexCommandsNeedBash(t *testing.T) {
@@ -26,7 +28,7 @@ func TestComplexCommandsNeedBash(t *testing.T) {
 	} {
 		command, err := shell.Parse(text)
 		require.NoError(t, err, text)
-		require.Nil(t, ExpandPipeline(command, Variables{InputFile: "/input/a", Input: "any *", Environment: map[string]string{shell.JobIDVariable: "job"}}, Channels{{}, {}, {}}), text)
+		require.Nil(t, ExpandPipeline(command, Variables{InputFile: "/input/a", Input: "any *", Environment: map[string]string{taskenv.JobIDVariable: "job"}}, Channels{{}, {}, {}}), text)
 	}
 }
 

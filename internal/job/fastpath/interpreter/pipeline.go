@@ -8,16 +8,14 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"mvdan.cc/sh/v3/syntax"
 
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
-const (
-	// FirstSubstitutionDescriptor is that of a program's first process substitution. Bash counts down from it.
-	FirstSubstitutionDescriptor = 63
-	maxSubstitutionCount        = 8
-)
+const maxSubstitutionCount = 8
 
 // Stage is one program of a pipeline.
 type Stage struct {
@@ -58,7 +56,7 @@ func (i *interpreter) expandCall(statement *syntax.Stmt, call *syntax.CallExpr) 
 	for index, word := range call.Args {
 		switch substitution, isSubstitution := word.Parts[0].(*syntax.ProcSubst); {
 		case isSubstitution && len(word.Parts) == 1 && i.require(!i.holdsSubstitution && len(stage.Substitutions) < maxSubstitutionCount):
-			stage.Arguments = append(stage.Arguments, "/dev/fd/"+strconv.Itoa(FirstSubstitutionDescriptor-len(stage.Substitutions)))
+			stage.Arguments = append(stage.Arguments, "/dev/fd/"+strconv.Itoa(taskenv.FirstSubstitutionDescriptor-len(stage.Substitutions)))
 			stage.Substitutions = append(stage.Substitutions, i.substituteProcess(substitution))
 		case index == 0 && word.Lit() == "[":
 			stage.Arguments = append(stage.Arguments, "[")

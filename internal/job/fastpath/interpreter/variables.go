@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strings"
 
-	"mvdan.cc/sh/v3/syntax"
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 
-	"github.com/mobula-store/mobula/internal/job/shell"
+	"mvdan.cc/sh/v3/syntax"
 )
 
 // Variables holds a task's environment.
@@ -21,11 +21,11 @@ type Variables struct {
 
 func (v *Variables) getValue(name string) (value string, isSet bool) {
 	switch name {
-	case shell.InputFileVariable:
+	case taskenv.InputFileVariable:
 		value = v.InputFile
-	case shell.InputVariable:
+	case taskenv.InputVariable:
 		return v.Input, true
-	case shell.InputDirectoryVariable:
+	case taskenv.InputDirectoryVariable:
 		value = v.InputDirectory
 	}
 	if value != "" {

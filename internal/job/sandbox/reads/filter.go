@@ -6,12 +6,11 @@ import (
 	"sync"
 	"unsafe"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/seccomp"
+
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
 )
-
-// Offsets in struct seccomp_data. An argument's low half comes first.
-const numberOffset, argumentsOffset = 0, 16
 
 // dup2Number is SYS_DUP2, which arm64 lacks.
 var dup2Number = map[string]uint32{"amd64": 33, "arm64": unix.SYS_DUP3}[runtime.GOARCH]
@@ -28,16 +27,13 @@ var GetFilter = sync.OnceValue(func() *unix.SockFprog {
 // buildFilter leaves the architecture to the sandbox's own filter, whose refusals take precedence.
 func buildFilter() []bpf.Instruction {
 	allow, stop := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}, bpf.RetConstant{Val: unix.SECCOMP_RET_TRACE}
-	loadArgument := func(index, half uint32) bpf.Instruction {
-		return bpf.LoadAbsolute{Off: argumentsOffset + 8*index + 4*half, Size: 4}
-	}
 	stopUnlessEqual := func(index, half, value uint32) []bpf.Instruction {
-		return []bpf.Instruction{loadArgument(index, half), bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipTrue: 1}, stop}
+		return []bpf.Instruction{seccomp.LoadArgument(index, half), bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipTrue: 1}, stop}
 	}
 	stopUnlessZero := func(index uint32) []bpf.Instruction {
 		return slices.Concat(stopUnlessEqual(index, 0, 0), stopUnlessEqual(index, 1, 0))
 	}
-	program := []bpf.Instruction{bpf.LoadAbsolute{Off: numberOffset, Size: 4}}
+	program := []bpf.Instruction{bpf.LoadAbsolute{Off: seccomp.NumberOffset, Size: 4}}
 	addRule := func(number uint32, tests ...bpf.Instruction) {
 		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: number, SkipFalse: uint8(len(tests) + 1)})
 		program = append(append(program, tests...), allow)
@@ -53,6 +49,6 @@ func buildFilter() []bpf.Instruction {
 	addRule(unix.SYS_SPLICE, stopUnlessZero(1)...)
 	addRule(unix.SYS_COPY_FILE_RANGE, stopUnlessZero(1)...)
 	// The dynamic linker maps libraries with MAP_DENYWRITE.
-	addRule(unix.SYS_MMAP, loadArgument(3, 0), bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.MAP_ANONYMOUS | unix.MAP_DENYWRITE, SkipTrue: 1}, stop)
+	addRule(unix.SYS_MMAP, seccomp.LoadArgument(3, 0), bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.MAP_ANONYMOUS | unix.MAP_DENYWRITE, SkipTrue: 1}, stop)
 	return append(program, allow)
 }

@@ -1,7 +1,9 @@
-package sandbox
+package persistent
 
 import (
 	"slices"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/seccomp"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -21,32 +23,32 @@ var reversibleSyscalls = []uint32{
 	unix.SYS_UNAME, unix.SYS_SYSINFO, unix.SYS_SCHED_GETAFFINITY, unix.SYS_GETCPU, unix.SYS_GETRANDOM, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME,
 }
 
-// buildPersistentFilter returns the filter of a persistent process, which adds to the runner's. exit_group and brk(0) enter the stub.
+// buildFilter returns the filter of a persistent process, which adds to the runner's. exit_group and brk(0) enter the stub.
 // A call that the stub could not undo, or whose result could differ in a new process, kills the process.
-func buildPersistentFilter(allowsGetpid bool) []bpf.Instruction {
-	allow, kill, trap := allowSyscall, bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}, bpf.RetConstant{Val: unix.SECCOMP_RET_TRAP}
+func buildFilter(allowsGetpid bool) []bpf.Instruction {
+	allow, kill, trap := seccomp.Allow, bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}, bpf.RetConstant{Val: unix.SECCOMP_RET_TRAP}
 	allowed := reversibleSyscalls
 	if allowsGetpid {
 		allowed = append(slices.Clip(allowed), unix.SYS_GETPID)
 	}
 	// SIGSYS is the last standard signal. The disposition of any signal may be read.
 	signalTests := slices.Concat(
-		returnIf(bpf.JumpLessThan, allow, uint32(unix.SIGSYS)),
-		[]bpf.Instruction{loadArgument(1, 0)}, returnIfArgument(1, 0, allow))
+		seccomp.ReturnIf(bpf.JumpLessThan, allow, uint32(unix.SIGSYS)),
+		[]bpf.Instruction{seccomp.LoadArgument(1, 0)}, seccomp.ReturnIfArgument(1, 0, allow))
 	const temporaryFileFlag = unix.O_TMPFILE &^ unix.O_DIRECTORY
 	return slices.Concat(
-		[]bpf.Instruction{bpf.LoadAbsolute{Off: seccompNumberOffset, Size: 4}},
-		checkArgument(unix.SYS_RT_SIGACTION, 0, signalTests, kill),
-		checkArgument(unix.SYS_OPENAT, 2, returnIf(bpf.JumpBitsSet, kill, unix.O_CREAT|unix.O_TRUNC|temporaryFileFlag), allow),
-		checkArgument(unix.SYS_MMAP, 3, returnIf(bpf.JumpBitsSet, kill, unix.MAP_FIXED), allow),
-		checkArgument(unix.SYS_PRLIMIT64, 2, returnIfArgument(2, 0, allow), kill),
-		checkArgument(unix.SYS_IOCTL, 1, returnIf(bpf.JumpEqual, allow, unix.TCGETS, unix.TCGETS2, unix.TIOCGWINSZ), kill),
-		checkArgument(unix.SYS_FCNTL, 1, returnIf(bpf.JumpEqual, allow,
+		[]bpf.Instruction{bpf.LoadAbsolute{Off: seccomp.NumberOffset, Size: 4}},
+		seccomp.CheckArgument(unix.SYS_RT_SIGACTION, 0, signalTests, kill),
+		seccomp.CheckArgument(unix.SYS_OPENAT, 2, seccomp.ReturnIf(bpf.JumpBitsSet, kill, unix.O_CREAT|unix.O_TRUNC|temporaryFileFlag), allow),
+		seccomp.CheckArgument(unix.SYS_MMAP, 3, seccomp.ReturnIf(bpf.JumpBitsSet, kill, unix.MAP_FIXED), allow),
+		seccomp.CheckArgument(unix.SYS_PRLIMIT64, 2, seccomp.ReturnIfArgument(2, 0, allow), kill),
+		seccomp.CheckArgument(unix.SYS_IOCTL, 1, seccomp.ReturnIf(bpf.JumpEqual, allow, unix.TCGETS, unix.TCGETS2, unix.TIOCGWINSZ), kill),
+		seccomp.CheckArgument(unix.SYS_FCNTL, 1, seccomp.ReturnIf(bpf.JumpEqual, allow,
 			unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD, unix.F_DUPFD_CLOEXEC, unix.F_GETPIPE_SZ), kill),
 		// The other clocks include those of the process's CPU time.
-		checkArgument(unix.SYS_CLOCK_GETTIME, 0, returnIf(bpf.JumpEqual, allow, unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC), kill),
-		checkArgument(unix.SYS_BRK, 0, returnIfArgument(0, 0, trap), allow),
-		returnIf(bpf.JumpEqual, trap, unix.SYS_EXIT_GROUP),
-		returnIf(bpf.JumpEqual, allow, allowed...),
+		seccomp.CheckArgument(unix.SYS_CLOCK_GETTIME, 0, seccomp.ReturnIf(bpf.JumpEqual, allow, unix.CLOCK_REALTIME, unix.CLOCK_MONOTONIC), kill),
+		seccomp.CheckArgument(unix.SYS_BRK, 0, seccomp.ReturnIfArgument(0, 0, trap), allow),
+		seccomp.ReturnIf(bpf.JumpEqual, trap, unix.SYS_EXIT_GROUP),
+		seccomp.ReturnIf(bpf.JumpEqual, allow, allowed...),
 		[]bpf.Instruction{kill})
 }

@@ -1,18 +1,18 @@
-package sandbox
+package persistent
 
 import (
 	"encoding/binary"
 	"fmt"
 	"math"
 
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
-
-	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 )
 
 // A stub is the code that the runner adds to a persistent process. It is the handler of the SIGSYS that replaces exit_group.
-// It undoes everything that buildPersistentFilter lets a program do, reports the exit status, receives the next task's
+// It undoes everything that buildFilter lets a program do, reports the exit status, receives the next task's
 // descriptors and arguments, and resumes the dynamic linker. Its first page is writable. Code and saved memory are not.
 type stub struct {
 	variablesAddress, constantsAddress uint64
@@ -82,7 +82,7 @@ func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*st
 			restoration.copyMemory(run.addressRange, s.addConstant(run.data))
 		}
 	}
-	filter, err := s.addFilter(buildPersistentFilter(allowsGetpid))
+	filter, err := s.addFilter(buildFilter(allowsGetpid))
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*st
 	// All other descriptors are closed, so those that arrive are numbered from 0.
 	reset.callKernel(unix.SYS_RECVMSG, controlDescriptor, s.addMessageHeader(saved), 0)
 	for index := range uint64(saved.layout.substitutionCount) {
-		reset.callKernel(unix.SYS_DUP2, 3+index, interpreter.FirstSubstitutionDescriptor-index)
+		reset.callKernel(unix.SYS_DUP2, 3+index, taskenv.FirstSubstitutionDescriptor-index)
 		reset.callKernel(unix.SYS_CLOSE, 3+index)
 	}
 	reset.loadRegister(rax, saved.programEntry)

@@ -1,7 +1,9 @@
-package sandbox
+package fastpath
 
 import (
 	"io"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox"
 
 	"golang.org/x/sys/unix"
 
@@ -12,7 +14,7 @@ import (
 type stageConnections struct {
 	*execution
 	readers []channelReader
-	// capture is the buffer that receives what the group writes to stdoutPipe, which is e.stdout from captureStart on.
+	// capture is the buffer that receives what the group writes to the pipe of the task's stdout, from captureStart on.
 	capture      *interpreter.Channel
 	captureStart int
 	// writesStdout is set if the group writes the task's own stdout.
@@ -23,34 +25,35 @@ type stageConnections struct {
 type channelReader struct {
 	channel    *interpreter.Channel
 	descriptor int
-	// isFed is set for the one pipe that e.feeder fills as the group reads.
+	// isFed is set for the one pipe that the sandbox fills as the group reads.
 	isFed bool
 }
 
 // openDescriptors returns the standard descriptors, and then those of the substitutions.
 func (c *stageConnections) openDescriptors(channels interpreter.Channels, substitutions []*interpreter.Channel) (descriptors []int, err error) {
 	descriptors = make([]int, len(channels), len(channels)+len(substitutions))
+	stdout, stderr := c.GetOutputPipes()
 	for index, channel := range channels {
 		switch channel.Kind {
 		case interpreter.NullDevice:
-			descriptors[index] = c.nullDevice
+			descriptors[index] = c.GetNullDevice()
 		case interpreter.OpenFile:
 			descriptors[index] = channel.Descriptor
 		case interpreter.TaskStderr:
-			descriptors[index] = c.stderrPipe[1]
+			descriptors[index] = stderr
 		case interpreter.TaskStdout:
-			descriptors[index], c.writesStdout = c.stdoutPipe[1], true
+			descriptors[index], c.writesStdout = stdout, true
 		default:
 			if index == 0 {
 				descriptors[index], err = c.openReader(channel)
 				break
 			}
 			// There is one pipe for output.
-			c.needsRerun = c.needsRerun || c.capture != nil && c.capture != channel
-			descriptors[index], c.capture = c.stdoutPipe[1], channel
+			c.requireRerunIf(c.capture != nil && c.capture != channel)
+			descriptors[index], c.capture = stdout, channel
 		}
 	}
-	c.needsRerun = c.needsRerun || c.capture != nil && c.writesStdout
+	c.requireRerunIf(c.capture != nil && c.writesStdout)
 	for index := 0; index < len(substitutions) && err == nil; index++ {
 		var descriptor int
 		descriptor, err = c.openReader(substitutions[index])
@@ -63,34 +66,19 @@ func (c *stageConnections) openDescriptors(channels interpreter.Channels, substi
 // A program can use a file without moving its offset, as wc -c does.
 func (c *stageConnections) openReader(channel *interpreter.Channel) (descriptor int, err error) {
 	if channel.HasUnknownOffset {
-		channel.Offset, c.needsRerun = 0, c.needsRerun || channel.Kind == interpreter.InputFile
+		channel.Offset = 0
+		c.requireRerunIf(channel.Kind == interpreter.InputFile)
 	}
 	reader := channelReader{channel: channel}
 	if channel.Kind == interpreter.InputFile {
-		if reader.descriptor, err = openForReading(c.variables.InputFile); err == nil && channel.Offset > 0 {
+		if reader.descriptor, err = c.OpenInputFile(); err == nil && channel.Offset > 0 {
 			_, err = unix.Seek(reader.descriptor, int64(channel.Offset), io.SeekStart)
 		}
 	} else {
-		reader.descriptor, reader.isFed, err = c.openPipe(channel.Data[channel.Offset:])
+		reader.descriptor, reader.isFed, err = c.OpenDataPipe(channel.Data[channel.Offset:])
 	}
 	c.readers = append(c.readers, reader)
 	return reader.descriptor, err
-}
-
-// openPipe returns the read end of a pipe that delivers data. One of a group's pipes may need e.feeder, because data does not fit.
-func (c *stageConnections) openPipe(data []byte) (descriptor int, isFed bool, err error) {
-	pipe, err := newPipe()
-	if err != nil {
-		return -1, false, err
-	}
-	var feeder pipeFeeder
-	if err = feeder.start(pipe[1], data); feeder.pipe >= 0 && c.feeder.pipe < 0 {
-		c.feeder, isFed = feeder, true
-	} else if feeder.pipe >= 0 {
-		c.needsRerun = true
-		feeder.close()
-	}
-	return pipe[0], isFed, err
 }
 
 // finish is called when the group has ended, and its output has been read.
@@ -98,18 +86,17 @@ func (c *stageConnections) finish() error {
 	for _, reader := range c.readers {
 		channel := reader.channel
 		offset, err := c.getOffset(reader)
-		if closeAll(reader.descriptor); err != nil {
+		if unix.Close(reader.descriptor); err != nil {
 			return err
 		}
 		if offset != channel.Offset {
-			c.needsRerun = c.needsRerun || channel.HasUnknownOffset || offset > len(channel.Data)
+			c.requireRerunIf(channel.HasUnknownOffset || offset > len(channel.Data))
 			// What a program leaves in a pipe depends on the timing of the writes.
 			channel.Offset, channel.HasUnknownOffset = offset, channel.Kind == interpreter.Buffer && offset < len(channel.Data)
 		}
 	}
-	if c.capture != nil && !c.needsRerun {
-		c.writeChannel(c.capture, c.stdout[c.captureStart:])
-		c.stdout = c.stdout[:c.captureStart]
+	if c.capture != nil && !c.NeedsRerun() {
+		c.writeChannel(c.capture, c.CutStdout(c.captureStart))
 	}
 	return nil
 }
@@ -118,7 +105,7 @@ func (c *stageConnections) getOffset(reader channelReader) (int, error) {
 	if reader.channel.Kind == interpreter.Buffer {
 		unreadSize, err := unix.IoctlGetUint32(reader.descriptor, unix.TIOCINQ)
 		if reader.isFed {
-			unreadSize += uint32(len(c.feeder.data))
+			unreadSize += uint32(c.GetUnfedSize())
 		}
 		return max(0, len(reader.channel.Data)-int(unreadSize)), err
 	}
@@ -131,21 +118,16 @@ func (c *stageConnections) getOffset(reader channelReader) (int, error) {
 
 // writeChannel writes for a filter or for the interpreter. If it cannot, the execution is void.
 func (e *execution) writeChannel(channel *interpreter.Channel, data []byte) {
-	ok := true
 	switch channel.Kind {
 	case interpreter.TaskStdout:
-		e.stdout = append(e.stdout, data...)
-		ok = len(e.stdout) <= maxProvisionalOutputBytes
+		e.WriteStdout(data)
 	case interpreter.Buffer:
 		channel.Data = append(channel.Data, data...)
-		ok = len(channel.Data) <= maxProvisionalOutputBytes
+		e.requireRerunIf(len(channel.Data) > sandbox.MaxProvisionalOutputBytes)
 	case interpreter.TaskStderr:
-		if ok = len(e.stderr)+len(data) <= stderrLogBytes; ok {
-			e.stderr, e.stderrSize = append(e.stderr, data...), e.stderrSize+int64(len(data))
-		}
+		e.WriteStderr(data)
 	case interpreter.OpenFile:
 		count, _ := unix.Write(channel.Descriptor, data)
-		ok = count == len(data)
+		e.requireRerunIf(count != len(data))
 	}
-	e.needsRerun = e.needsRerun || !ok
 }

@@ -1,4 +1,4 @@
-package sandbox
+package fastpath
 
 import (
 	"bytes"
@@ -6,11 +6,12 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox"
 
 	"golang.org/x/sys/unix"
 
@@ -23,7 +24,7 @@ const (
 	maxReadLineBytes = 4 << 10
 	// maxCachedScripts bounds a plan's scripts, since the text of bash -c may differ in each task.
 	maxCachedScripts = 16
-	// maxIdleHeapBytes is the heap's part of runnerMemoryBytes.
+	// maxIdleHeapBytes is the heap's part of the memory that the sandbox reserves for its runner.
 	maxIdleHeapBytes = 5 << 20
 )
 
@@ -54,21 +55,24 @@ type interpreterHost struct {
 // interpretCommand runs the command without bash. Unless that succeeds, bash runs it again and decides.
 func (e *execution) interpretCommand(standard interpreter.Channels) error {
 	plan, host := e.planner.current, &interpreterHost{execution: e}
-	e.isProvisional, e.isInterpreted, e.hasInterpreterGarbage = true, true, true
-	if plan.interpretation.useCount++; !interpreter.Interpret(plan.command, e.variables, standard, host, e.setup.MemoryLimitBytes) {
-		e.needsRerun = true
+	e.isInterpreted, e.hasInterpreterGarbage = true, true
+	e.SetSequential()
+	if plan.interpretation.useCount++; !interpreter.Interpret(plan.command, e.variables, standard, host, e.GetSetup().MemoryLimitBytes) {
+		e.RequireRerun()
 		plan.interpretation.backOff()
 	}
-	closeAll(host.openFiles...)
+	for _, descriptor := range host.openFiles {
+		unix.Close(descriptor)
+	}
 	return host.err
 }
 
 // releaseInterpreterMemory precedes a task that is not interpreted. The runner's heap counts towards the sandbox's memory limit.
-func (r *runner) releaseInterpreterMemory() {
-	if !r.hasInterpreterGarbage {
+func (g *Engine) releaseInterpreterMemory() {
+	if !g.hasInterpreterGarbage {
 		return
 	}
-	r.hasInterpreterGarbage = false
+	g.hasInterpreterGarbage = false
 	var statistics runtime.MemStats
 	if runtime.ReadMemStats(&statistics); statistics.HeapSys-statistics.HeapReleased > maxIdleHeapBytes {
 		debug.FreeOSMemory()
@@ -76,33 +80,26 @@ func (r *runner) releaseInterpreterMemory() {
 }
 
 func (h *interpreterHost) canContinue() bool {
-	return h.err == nil && !h.needsRerun && h.limitFailure == nil
-}
-
-// isAssetPath reports whether path names an asset, or a file in one. No task can change those.
-func (r *runner) isAssetPath(path string) bool {
-	path = strings.TrimPrefix(strings.TrimPrefix(path, workPath+"/"), "./")
-	name, _, _ := strings.Cut(path, "/")
-	return filepath.Clean(path) == path && slices.Contains(r.workspace.assets, name)
+	return h.err == nil && h.CanContinue()
 }
 
 // readAsset returns "" unless path names an asset that is smaller than a command may be.
-func (r *runner) readAsset(path string) string {
-	if !r.isAssetPath(path) {
+func (g *Engine) readAsset(path string) string {
+	if !g.runner.IsAssetPath(path) {
 		return ""
 	}
-	if text := readHeader(path, shell.MaxCommandBytes); len(text) < shell.MaxCommandBytes {
+	if text := sandbox.ReadHeader(path, shell.MaxCommandBytes); len(text) < shell.MaxCommandBytes {
 		return text
 	}
 	return ""
 }
 
 // isFixedProgram reports whether no task can change what name executes. The planner caches what it finds.
-func (r *runner) isFixedProgram(name string) bool {
+func (g *Engine) isFixedProgram(name string) bool {
 	if strings.Contains(name, "/") {
-		return isNodePath(name) || r.isAssetPath(name)
+		return sandbox.IsNodePath(name) || g.runner.IsAssetPath(name)
 	}
-	return r.planner.searchesNodeOnly
+	return g.planner.searchesNodeOnly
 }
 
 func (h *interpreterHost) RunPipeline(pipeline []interpreter.Stage, isStrict bool) (statuses []int, ok bool) {
@@ -114,8 +111,8 @@ func (h *interpreterHost) RunPipeline(pipeline []interpreter.Stage, isStrict boo
 		return nil, false
 	}
 	h.err = h.runStages(stages, isStrict)
-	for _, child := range h.processes {
-		statuses = append(statuses, child.status)
+	for _, child := range h.exits {
+		statuses = append(statuses, child.Status)
 	}
 	return statuses, h.canContinue()
 }
@@ -126,7 +123,7 @@ func (e *execution) runsScript(stage interpreter.Stage) bool {
 }
 
 // FindScript accepts bash -c TEXT, and an asset that is the operand of bash, or is executed and has one of bashShebangs.
-func (r *runner) FindScript(arguments []string) (*shell.Script, []string) {
+func (g *Engine) FindScript(arguments []string) (*shell.Script, []string) {
 	isOperand := func(index int) bool {
 		return arguments[0] == "bash" && index < len(arguments) && arguments[index] != "" && arguments[index][0] != '-' && arguments[index][0] != '+'
 	}
@@ -143,84 +140,41 @@ func (r *runner) FindScript(arguments []string) (*shell.Script, []string) {
 	case !strings.Contains(key.source, "/"):
 		return nil, nil
 	}
-	scripts := r.planner.current.scripts
+	scripts := g.planner.current.scripts
 	script, isCached := scripts[key]
-	if !isCached && len(scripts) < maxCachedScripts && (key.kind == inlineScript || r.isAssetPath(key.source)) {
-		script = r.loadScript(key)
+	if !isCached && len(scripts) < maxCachedScripts && (key.kind == inlineScript || g.runner.IsAssetPath(key.source)) {
+		script = g.loadScript(key)
 		scripts[key] = script
 	}
 	return script, arguments
 }
 
-func (r *runner) loadScript(key scriptKey) *shell.Script {
+func (g *Engine) loadScript(key scriptKey) *shell.Script {
 	text := key.source
 	if key.kind != inlineScript {
-		text = r.readAsset(key.source)
+		text = g.readAsset(key.source)
 	}
 	hasShebang := slices.ContainsFunc(bashShebangs, func(line string) bool { return strings.HasPrefix(text, line) })
 	if text == "" || len(text) >= shell.MaxCommandBytes || key.kind == executedScript && !hasShebang ||
-		!r.planner.searchesNodeOnly || findProgram(r.planner.searchPath, "bash") != r.planner.bashPath {
+		!g.planner.searchesNodeOnly || g.runner.Environment.FindProgram("bash") != g.runner.Environment.BashPath {
 		return nil
 	}
-	if script := shell.ParseScript(text); script != nil && r.isValidBash(text) {
+	if script := shell.ParseScript(text); script != nil && g.isValidBash(text) {
 		return script
 	}
 	return nil
 }
 
 // isValidBash asks bash, since the parser accepts more. A command needs no such check: bash has run it to its end.
-func (r *runner) isValidBash(text string) bool {
-	check := program{path: r.planner.bashPath, arguments: []string{"bash", "-n", "-c", "--", text}, environment: []*byte{nil}}
+func (g *Engine) isValidBash(text string) bool {
 	// After an error in [[ ]], bash prints a message and exits 0.
-	messages, err := unix.MemfdCreate("messages", unix.MFD_CLOEXEC)
-	if err != nil {
-		return false
-	}
-	defer closeAll(messages)
-	child, err := spawnProcess(check, []int{r.nullDevice, r.nullDevice, messages}, spawnOptions{})
-	if err != nil {
-		return false
-	}
-	var status unix.WaitStatus
-	_, err = unix.Wait4(child.pid, &status, 0, nil)
-	runtime.KeepAlive(child.request)
-	var stat unix.Stat_t
-	return err == nil && status == 0 && unix.Fstat(messages, &stat) == nil && stat.Size == 0
-}
-
-// openTaskFile opens a file as the task would. It follows no symbolic link and stays in the
-// task's own directories, since /proc and /dev/fd would show the runner and not the task.
-func (h *interpreterHost) openTaskFile(path string, flags int) (int, error) {
-	if !filepath.IsAbs(path) && path != "" {
-		path = workPath + "/" + path
-	}
-	for _, root := range []string{workPath, temporaryPath, outputPath, inputPath} {
-		relativePath, isBelow := strings.CutPrefix(path, root+"/")
-		if !isBelow || relativePath == "" {
-			continue
-		}
-		if root == inputPath {
-			if h.err = h.inputs.present(h.request); h.err != nil {
-				return -1, h.err
-			}
-		}
-		directory, err := unix.Open(root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
-		if err != nil {
-			return -1, err
-		}
-		defer closeAll(directory)
-		how := unix.OpenHow{Flags: uint64(flags | unix.O_CLOEXEC), Resolve: unix.RESOLVE_BENEATH | unix.RESOLVE_NO_SYMLINKS}
-		if flags&unix.O_CREAT != 0 {
-			how.Mode, h.hasWrittenFiles = 0o666, true
-		}
-		return unix.Openat2(directory, relativePath, &how)
-	}
-	return -1, unix.EXDEV
+	arguments := []string{"bash", "-n", "-c", "--", text}
+	return g.runner.RunQuietly(sandbox.Program{Path: g.runner.Environment.BashPath, Arguments: arguments, Environment: []*byte{nil}})
 }
 
 func (h *interpreterHost) OpenFile(path string, flags int) (*interpreter.Channel, bool) {
 	// Without O_NONBLOCK, a FIFO would block the runner.
-	descriptor, err := h.openTaskFile(path, flags|unix.O_NONBLOCK)
+	descriptor, err := h.OpenTaskFile(path, flags|unix.O_NONBLOCK)
 	if err != nil {
 		return nil, false
 	}
@@ -231,12 +185,12 @@ func (h *interpreterHost) OpenFile(path string, flags int) (*interpreter.Channel
 }
 
 func (h *interpreterHost) CloseFile(channel *interpreter.Channel) {
-	closeAll(channel.Descriptor)
+	unix.Close(channel.Descriptor)
 	h.openFiles = slices.DeleteFunc(h.openFiles, func(descriptor int) bool { return descriptor == channel.Descriptor })
 }
 
 func (h *interpreterHost) StatFile(path string) (fs.FileInfo, bool) {
-	descriptor, err := h.openTaskFile(path, unix.O_PATH)
+	descriptor, err := h.OpenTaskFile(path, unix.O_PATH)
 	if err != nil {
 		return nil, errors.Is(err, unix.ENOENT) && h.canContinue()
 	}

@@ -1,4 +1,4 @@
-package sandbox
+package persistent
 
 import (
 	"errors"
@@ -14,8 +14,9 @@ var breakpointCode = []byte{0xcc, 0x0f, 0x05, 0xcc}
 
 // tracee is a stopped child of the runner. After its first error it does nothing.
 type tracee struct {
-	pid    int
-	memory *os.File
+	pid       int
+	ptraceKey uint64
+	memory    *os.File
 	// registers are those of the last stop that was not an injected system call.
 	registers unix.PtraceRegs
 	// breakpoint is the address of breakpointCode.
@@ -23,9 +24,9 @@ type tracee struct {
 	err        error
 }
 
-// attachTracee waits until a child that was spawned with isTraced has executed its program.
-func attachTracee(pid int) *tracee {
-	t := &tracee{pid: pid}
+// attachTracee waits until a child that has called PTRACE_TRACEME has executed its program.
+func attachTracee(pid int, ptraceKey uint64) *tracee {
+	t := &tracee{pid: pid, ptraceKey: ptraceKey}
 	if t.waitForTrap(&t.registers); t.err == nil {
 		t.memory, t.err = os.OpenFile(fmt.Sprint("/proc/", pid, "/mem"), os.O_RDWR, 0)
 	}
@@ -34,7 +35,7 @@ func attachTracee(pid int) *tracee {
 
 func (t *tracee) callPtrace(request, address uintptr, data unsafe.Pointer) {
 	if t.err == nil {
-		if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, request, uintptr(t.pid), address, uintptr(data), uintptr(ptraceKey), 0); errno != 0 {
+		if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, request, uintptr(t.pid), address, uintptr(data), uintptr(t.ptraceKey), 0); errno != 0 {
 			t.err = fmt.Errorf("ptrace request %#x: %w", request, errno)
 		}
 	}

@@ -1,12 +1,10 @@
-package sandbox
+package fastpath
 
 import (
-	"bytes"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"time"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox"
 
 	"github.com/mobula-store/mobula/internal/job/fastpath/filter"
 	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
@@ -14,18 +12,6 @@ import (
 
 // A pipeline over a small input runs as a sequence of steps that pass their output on in memory. A step is either a
 // filter, which the runner computes itself, or a group of concurrent processes. See journal/runner-filters.md.
-
-// identifyFilter returns the name of the program at path, if the system's packages installed it and package filter reproduces it.
-func identifyFilter(path string) string {
-	resolved, _ := filepath.EvalSymlinks(path)
-	directory, name := filepath.Split(resolved)
-	if marker := filter.GetMarker(name); marker != "" && (directory == "/usr/bin/" || directory == "/bin/") && name == filepath.Base(path) {
-		if content, _ := os.ReadFile(resolved); bytes.Contains(content, []byte(marker)) {
-			return name
-		}
-	}
-	return ""
-}
 
 // changesFilters reports whether the environment's NAME=VALUE may change what the program of a filter does.
 func changesFilters(assignment string) bool {
@@ -51,17 +37,13 @@ func (c *filterCache) getFilter(name string, arguments []string, inputFile strin
 	return c.compiled, operand
 }
 
-// runStages runs one pipeline, and sets e.stages and e.processes. With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
+// runStages runs one pipeline, and sets e.exits. With isStrict the command can tell a stage that SIGPIPE ended from one that exited 0.
 func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
-	e.stages, e.processes = stages, e.processes[:0]
-	// Filters never wait for a process, which is when the watchdog otherwise runs.
-	if (e.isInterpreted || len(e.pool.stages) > 0) && !time.Now().Before(e.watchdog.nextCheck) {
-		err = e.enforceLimits()
-	}
+	e.exits, err = e.exits[:0], e.EnforceLimitsIfDue()
 	var input *interpreter.Channel
 	hasRunProcesses := false
-	for step := 0; len(e.processes) < len(stages) && err == nil && !e.needsRerun && e.limitFailure == nil; step++ {
-		remaining, output := stages[len(e.processes):], &e.links[step%2]
+	for step := 0; len(e.exits) < len(stages) && err == nil && e.CanContinue(); step++ {
+		remaining, output := stages[len(e.exits):], &e.links[step%2]
 		*output = interpreter.Channel{Kind: interpreter.Buffer, Data: output.Data[:0]}
 		isFiltered := e.runFilter(remaining[0], input, output)
 		if !isFiltered {
@@ -69,7 +51,7 @@ func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
 		}
 		// SIGPIPE could have ended the earlier stages. For a filter, that changes only its status and how much it has read.
 		if input != nil && input.MayBlockWriter() {
-			e.needsRerun = e.needsRerun || hasRunProcesses || isStrict
+			e.requireRerunIf(hasRunProcesses || isStrict)
 			if first := stages[0]; first.operand != e.variables.InputFile {
 				first.channels[0].HasUnknownOffset = true
 			}
@@ -81,7 +63,7 @@ func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
 
 // runFilter reports whether it has computed the stage. input and output stand for the stages before and after it.
 func (e *execution) runFilter(stage stage, input, output *interpreter.Channel) bool {
-	if stage.filter == nil || !e.allowsFastPaths() {
+	if stage.filter == nil || !e.AllowsRerun() {
 		return false
 	}
 	channels := stage.channels.Resolve(input, output)
@@ -111,31 +93,32 @@ func (e *execution) runFilter(stage stage, input, output *interpreter.Channel) b
 	} else {
 		e.writeChannel(sink, call.Output)
 	}
-	e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, int64(len(call.Input)+len(call.Output)))
-	e.processes = append(e.processes, process{status: call.Status})
+	e.RecordMemoryUse(int64(len(call.Input) + len(call.Output)))
+	e.exits = append(e.exits, sandbox.Exit{Stage: stage.Stage, Status: call.Status})
 	return true
 }
 
 // prepareGroup returns how many of the stages run together as processes, and completes their calls.
 // The group ends before a filter only if it is all persistent: such programs are short, and have no effect but their output.
 func (e *execution) prepareGroup(stages []stage) (count int) {
-	environment, policy := e.planner.buildEnvironment(e.variables), &e.planner.current.sequencing
+	environment, sequencing := e.BuildEnvironment(), &e.planner.current.sequencing
 	isPersistent := true
 	for index := range stages {
 		stage := &stages[index]
 		if index > 0 && isPersistent && stage.filter != nil && stage.channels[0].Kind == interpreter.AdjacentStage {
-			if policy.recordPlainRun(0); policy.isDue() {
-				policy.useCount++
-				e.isSequential, e.isProvisional = true, true
+			if sequencing.recordPlainRun(0); sequencing.isDue() {
+				sequencing.useCount++
+				e.hasSequencedStages = true
+				e.SetSequential()
 				return index
 			}
 		}
-		stage.program.substitutionCount = len(stage.substitutions)
-		stage.program.environment = append(applyAssignments(environment, stage.assignments), nil)
+		stage.program.SubstitutionCount = len(stage.substitutions)
+		stage.program.Environment = append(sandbox.ApplyAssignments(environment, stage.assignments), nil)
 		if e.allowsPersistence(*stage) {
-			e.pool.prepareStage(stage.history, stage.program)
+			stage.history.prepareProcess(e.runner, stage.program)
 		}
-		isPersistent = isPersistent && e.allowsPersistence(*stage) && stage.history.acceptsCall(stage.program)
+		isPersistent = isPersistent && e.allowsPersistence(*stage) && stage.history.process.Accepts(stage.program)
 	}
 	return len(stages)
 }

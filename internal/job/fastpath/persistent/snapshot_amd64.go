@@ -1,4 +1,4 @@
-package sandbox
+package persistent
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	supportsPersistence = true
+	isSupported = true
 
 	// maxSnapshotBytes bounds the writable memory of a program that has just been linked. Each task rewrites all of it.
 	maxSnapshotBytes = 2 << 20
@@ -53,8 +53,8 @@ type snapshot struct {
 
 // installStub takes a snapshot of a child that was spawned with isTraced and with its control socket as descriptor 0.
 // It leaves the child running in the stub. After an error the caller kills and reaps the child.
-func installStub(pid, substitutionCount int, allowsGetpid bool) (stackLayout, error) {
-	t := attachTracee(pid)
+func installStub(pid int, ptraceKey uint64, substitutionCount int, allowsGetpid bool) (stackLayout, error) {
+	t := attachTracee(pid, ptraceKey)
 	defer t.memory.Close()
 	entryCode := string(t.readMemory(t.registers.Rip, linkerResumeOffset+len(linkerEntrySuffix)))
 	if t.err == nil && (!strings.HasPrefix(entryCode, linkerEntryPrefix) || !strings.HasSuffix(entryCode, linkerEntrySuffix)) {
