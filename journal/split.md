@@ -37,3 +37,35 @@ Pieces are cut in the node's own process, at its priority, although each holds a
 With four cores to itself, `--split` over 1 GB of text as BGZF reaches 96% of `parallel --pipepart` with awk (9.4 and 9.5 s against 9.0 and 9.1), with no change to the splitting. So the
 unexplained part was probably the shared machine; the 3 GB file was not run again. With grep it is 42% (1.7 s against 0.7). The node's profile is 66% inflating, at 2.6 s a gigabyte against
 2.0 for `bgzip` with libdeflate, and grep needs 1.3. Even libdeflate and free copies would leave 0.83 s of CPU time on each core and 0.2 s of round trips, or 70%. The like comparison is `bgzip -dc | parallel --pipe`, which takes 3.1 s.
+
+## Declared formats (K17, N251, N358)
+
+A header reached only the first piece, so the node guessed from the first lines whether there was one, and from the command's text whether it mattered. Nine fixes of these guesses left both wrong answers and false refusals,
+and a newline in a quoted field was always a boundary. Now the user declares the format, its header starts every piece, and the guesses are deleted.
+
+| How to find a CSV boundary from the middle | Objection |
+| --- | --- |
+| Try both states and keep the one that parses | A guess; quoted text can look like rows. |
+| The parity of the quotes | One `5" disk` inverts the rest of the file, and then cuts only inside quotes. |
+| One pass on the task's node | BGZF is inflated on one core, and then again. |
+| A parser of three states, run over each chunk from each of them | Three runs for each delimiter. |
+
+Chosen: the last. It generalizes the count of newlines: a chunk's summary maps its start state to its end state, so both holders still work in parallel. The same parser serves TSV, where a quote may mean nothing:
+a newline outside quotes is a boundary in both readings. If the header has both commas and semicolons, a boundary must hold with each.
+
+| Summary and cut of 256 MiB in memory, one loaded core, three alternating runs | MB/s |
+| --- | --- |
+| FASTQ, version 3 | 4,051; 3,486; 2,803 |
+| FASTQ | 5,207; 3,264; 4,264 |
+| CSV without quotes | 3,925; 2,511; 4,077 |
+| CSV with a quote in every 7 bytes | 184; 247; 289 |
+
+FASTQ is cut after a multiple of eight lines, which keeps alternating mates together whatever their names, and one read later if the names show that a single read has shifted the pairs.
+SAM and FASTA are cut where the name changes. That takes one more record into the earlier piece, so a FASTA file of two chromosomes is one piece.
+
+What was wrong at first:
+
+- The header was read with commas and semicolons at once. The wrong delimiter opened a quote, and the header swallowed rows. The seeded test found it. Each delimiter now reads the header by itself.
+- The second holder verified one range around all its reads. With the header, that would have been the whole file up to each piece. It verifies each range.
+
+A table without a header cannot be told from one whose columns are named by numbers, so it is declared too, with `--no-header`. A plan of version 3 without `--record-lines` declares nothing, and runs each input as one piece.
