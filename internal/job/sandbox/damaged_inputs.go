@@ -136,6 +136,9 @@ func (s *Sandbox) startInputCheck(ctx context.Context, request *sandboxpb.Reques
 	onDisk := task.InputTree
 	if task.Input != nil && request.Files == nil {
 		onDisk = append([]File{*task.Input}, task.Sidecars...)
+		if task.Stdin != nil {
+			onDisk = onDisk[1:] // Beside a pipe, the file is a placeholder whose lease blocks each open.
+		}
 	}
 	if err := c.files.addFiles(inputPath, onDisk); err != nil {
 		c.close()
