@@ -1,5 +1,7 @@
 # A task's named files
 
+Version 4 replaced the claims and copies of this section with [reservations](file-reservations.md).
+
 A task had one output, so a BAM, its index and its statistics needed a tar, two more jobs and copies. Named files lie in other shards than
 the task's result, and three things must hold: all come from the attempt that counts, a failed task has none, and a conflict replaces nothing.
 

@@ -1,0 +1,22 @@
+# N354, N351, N349: files that were not the ones meant
+
+**N354, links.** A link in `$MOBULA_OUTPUT_DIR` was skipped with a note on stderr, which other lines displaced. A merge had 190 of 210 rows, with exit status 0.
+
+| Option | Objection |
+| --- | --- |
+| Fail every link | Linking an input that has passed a check is an ordinary way to write a step |
+| The node resolves the link under the sandbox's root | It would repeat the mounts and the permissions, as another user, and `/tmp` has been emptied by then |
+| **The runner copies the target before it resets the directories** | Chosen |
+
+The runner has the task's mounts and user, and its capabilities are lowered. What remains its own is `/proc/self`, so it refuses magic links and files of procfs: `/proc/self/exe` would be the node's binary.
+All copies are made in a separate directory and renamed at the end, or a link to a directory of the output would meet half-made copies.
+Hard links were stored already, but shared one charge, so 10,000 names of one file passed any disk limit. Each now counts in full.
+A task without output files pays for one more listing of an empty directory, and one with files for a `stat` of each. A linked input is copied once more on the node's disk; passing the stored copy on would save that.
+
+**N351, stale files.** With `--reuse --overwrite`, an input whose file had changed its name had two files. The deletion that retries already had now covers the reused job.
+Two cases were missing from my first plan. A file that was reused in place has the provenance of a still earlier job, so the test is the input's URL and the bytes. And an input that failed in the
+reused job has no files in its results, so the search goes back to the last job that succeeded. It costs one scan of each of those jobs' results. Until the phase ends, both files exist.
+
+**N349, stale sidecars.** All files had the time 2000-01-01, so that no index looked older than its data. That also hid the warning of samtools for an index that was stale.
+An input and its sidecars now have their objects' times, and the files of one task are published with one time. A task's description grows by 7 bytes.
+An index that was uploaded before its BAM now draws a false warning. On a kernel without overlay metacopy the time is set on the stored inode, which copies of an object share, so concurrent tasks over two such copies can see each other's.
