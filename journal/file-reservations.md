@@ -1,0 +1,55 @@
+# Reserving the keys of named files
+
+[Version 3](named-files.md) committed a result and then copied its files to their keys. Five faults came from that order:
+
+| Fault | Cause |
+| --- | --- |
+| N360: a job over its quota never ended, could not be cancelled, and later replaced 152 objects that were written after the cancel | The results of a batch each waited for the quota that the others held, and the batch waited for all of them |
+| N361: a job never ended on a half-full node | The copy is a hard link, which is charged in full, and a lack of space is transient |
+| K18: a job pinned a BAM without its index, or with another attempt's | The copies are separate writes, and a barrier can fall between them |
+| A committed result changed to `OutputConflict` | A client could write a key between the check and the copy |
+| A file cost five writes | Stage, claim, copy, delete the staged object, delete the claim |
+
+## Options
+
+| Option | Objection |
+| --- | --- |
+| Patch each: a timeout for the quota, no charge for the link, a check of provenance for sidecars | A step after the commit that can fail still needs a withdrawal. An uncharged link brings back [N24](bugs/n24-copies-exceeded-capacity.md), since repair writes each copy in full. Provenance cannot tell a stale index from a sidecar that another job made of the same input. |
+| Reservation rows that own the blob | Repair, collection, fsck, drains and backups each gain a kind of record. That was the reason to reject reservations in version 3. |
+| The node keeps a ticket for each file, as for stdout | The cheapest, and it would collect a crashed node's files. But a piece's files are on another node, a reused file is a copy, and each ticket's progress report lists all open ones, which is quadratic in 10,000 files. |
+| **A reservation is only a lock, and the link renames a hidden object** | Chosen. |
+
+A blob's ID names its shard, so a record can be renamed only within one. The node therefore draws random names for the staged object until one hashes to the shard of the file's key:
+as many draws as there are shards, on average. The staged object stays an ordinary record, and nothing in maintenance changed. Three details were not obvious:
+
+- Its copies get the label and the number of the final key. Salvage would otherwise skip published files as intermediate data, and a bucket with two copies in each site would get one.
+  A file that has too few copies at its reservation runs again.
+- It is not written by parallel commit, because a pending record cannot be renamed.
+- The staging bucket has the lowest ID, so a scan of all blobs that is under way meets a renamed record at least once.
+
+## Writes of a reserved key
+
+I first wanted to let an unconditional write pass, and to drop the file as if it had been overwritten at once. That is linearizable, but in a versioned bucket a listed file would have
+no version, and conditional writes need the lock anyway. So the shard leaves every write of a reserved key undecided, and the client sends it again. The cost is a lookup in a map that is usually empty.
+If the scheduler dies, those keys wait for its successor. The same lock gives the rule for a cancel: the scheduler reads the job's record after the reservation, so a write that follows a cancel
+either meets the lock, or the result is never committed.
+
+## Snapshots
+
+A hold is granted only when it covers no reserved key, and no key under a hold is reserved. A task links its first file only after all are reserved, so at the barrier's instant it has linked all covered files or none.
+
+- If reservations simply waited for holds, a task with one key in each of two shards would deadlock with a barrier that holds the other shard. So a refused task releases its keys and tries again.
+- Overlapping submissions could then starve a job. After 1 s of refusals one batch waits as a deferred mutation, behind which new holds queue. The deadlock is possible then, and the hold's expiry ends it.
+- A wrong guess: an old reservation could make a hold lapse. A barrier that gets all grants within half of their term returns without a second phase, so a granted hold must never end early.
+
+Within a job a map still orders the tasks. Without it, a thousand tasks that write the same two names would keep taking one each. A task that finds a key locked reads that key,
+so that they all fail as soon as one has written it, instead of one in each round.
+
+## Jobs that run across the upgrade
+
+A result of version 3 has no reservation, and its staged objects lie in any shard, so a successor copies those that remain, once. If one conflicts or has no room, or the job has been cancelled,
+the job fails with an error that names the key, and the row stays as it is.
+
+## Cost
+
+A file costs one write and its share of two batches.
