@@ -181,9 +181,10 @@ func (t *Tree) AddImage(image *imagefile.Reader) error {
 		content := &inode{
 			entryType: entry.Type, mode: entry.Mode, modifiedUnix: entry.ModifiedUnix, size: entry.Size, target: entry.Target,
 		}
-		if entry.Type == imagefile.RegularFile {
+		switch entry.Type {
+		case imagefile.RegularFile:
 			err = t.storeContent(content, image)
-		} else if entry.Type == imagefile.HardLink {
+		case imagefile.HardLink:
 			content, err = t.findLinkedInode(entry.Target)
 		}
 		if err == nil {
