@@ -26,7 +26,8 @@ type ImageSource struct {
 	OnWarning func(message string)
 }
 
-// AddImage imports an image as the current version of the caller's name. It needs space in os.TempDir for the compressed files.
+// AddImage imports an image as the current version of the caller's name. It needs space in os.TempDir for the
+// compressed files.
 func (c *Client) AddImage(ctx context.Context, name string, from ImageSource) (*api.Image, error) {
 	if (from.Location == "") == (from.Prefix == "") || from.Base != "" && from.Prefix == "" {
 		return nil, errors.New("an image has either a location, or a prefix with an optional base")

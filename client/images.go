@@ -18,13 +18,15 @@ func (c *Client) ListImages(ctx context.Context) ([]api.Image, error) {
 	return reply.Images, nil
 }
 
-// ResolveImage returns the version that [OWNER/]NAME[@DIGEST] selects now. An empty reference selects the default image.
+// ResolveImage returns the version that [OWNER/]NAME[@DIGEST] selects now. An empty reference selects the default
+// image.
 func (c *Client) ResolveImage(ctx context.Context, reference string) (*api.ImageVersion, error) {
 	call := request{method: http.MethodGet, path: "images/version", query: url.Values{"image": {reference}}}
 	return callAPI[api.ImageVersion](ctx, c, call, nil)
 }
 
-// RemoveImage removes a name with all its versions or, if reference has a digest, that version. Jobs keep what they have pinned.
+// RemoveImage removes a name with all its versions or, if reference has a digest, that version. Jobs keep what they
+// have pinned.
 func (c *Client) RemoveImage(ctx context.Context, reference string) error {
 	return c.callWithoutReply(ctx, http.MethodDelete, "images", url.Values{"image": {reference}})
 }
@@ -67,7 +69,11 @@ func (c *Client) storeImage(ctx context.Context, name api.ImageName, content *io
 
 // downloadImage writes the stored form of a version to the start of output, and returns its size.
 func (c *Client) downloadImage(ctx context.Context, reference string, output io.WriterAt) (size int64, err error) {
-	call := &request{method: http.MethodGet, path: api.PathPrefix + "images/content", query: url.Values{"image": {reference}}}
+	call := &request{
+		method: http.MethodGet,
+		path:   api.PathPrefix + "images/content",
+		query:  url.Values{"image": {reference}},
+	}
 	for retries := (retrier{client: c}); ; {
 		response, err := retries.send(ctx, call)
 		if err == nil {

@@ -12,12 +12,18 @@ import (
 
 func newSettingsCommand() *cobra.Command {
 	list := newListingCommand(
-		&cobra.Command{Use: "ls", Short: "List the cluster's settings", Example: "  mobula admin settings ls", Args: cobra.NoArgs},
+		&cobra.Command{
+			Use:     "ls",
+			Short:   "List the cluster's settings",
+			Example: "  mobula admin settings ls",
+			Args:    cobra.NoArgs,
+		},
 		func(in *invocation) ([]api.Setting, error) { return in.client.ListSettings(in.ctx) },
 		[]any{"NAME", "VALUE", "DEFAULT", "DESCRIPTION"},
 		func(setting api.Setting) []any {
 			return []any{setting.Name, cmp.Or(setting.Value, "-"), cmp.Or(setting.Default, "-"), setting.Description}
-		})
+		},
+	)
 	set := &cobra.Command{
 		Use:     "set NAME=VALUE",
 		Short:   "Change a setting on all nodes; an empty VALUE unsets it",

@@ -21,7 +21,12 @@ func newImageCommand() *cobra.Command {
 		RunE:    runWithClient(func(in *invocation) error { return in.client.RemoveImage(in.ctx, in.arguments[0]) }),
 	}
 	list := newListingCommand(
-		&cobra.Command{Use: "ls", Short: "List the images that you can run", Example: "  mobula image ls --json", Args: cobra.NoArgs},
+		&cobra.Command{
+			Use:     "ls",
+			Short:   "List the images that you can run",
+			Example: "  mobula image ls --json",
+			Args:    cobra.NoArgs,
+		},
 		func(in *invocation) ([]api.Image, error) { return in.client.ListImages(in.ctx) },
 		[]any{"IMAGE", "CURRENT", "DEFAULT", "SIZE", "ADDED", "SHARED WITH"},
 		func(image api.Image) []any {
@@ -29,7 +34,8 @@ func newImageCommand() *cobra.Command {
 				image.Reference, formatYesNo(image.IsCurrent), formatYesNo(image.IsDefault), formatBytes(image.Size),
 				image.AddedAt.Local().Format(time.DateTime), strings.Join(slices.Concat(image.Users, image.Groups), ","),
 			}
-		})
+		},
+	)
 	return newGroupCommand("image", "Manage the software that jobs run",
 		newImageAddCommand(), list, remove, newImageShareCommand())
 }

@@ -1,7 +1,8 @@
 package cluster
 
 // Images are objects in image buckets, which are in every Map and which no S3 request can name, so only a gateway
-// that has verified an image writes to them. Each user has one, so grants and the storage quota apply as to any other bucket.
+// that has verified an image writes to them. Each user has one, so grants and the storage quota apply as to any
+// other bucket.
 
 import "github.com/mobula-store/mobula/internal/cluster/clusterpb"
 

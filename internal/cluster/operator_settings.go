@@ -32,7 +32,8 @@ func (m *Map) GetSizeSetting(name string) uint64 {
 	return size
 }
 
-// SetSetting stores a valid setting. With an image, it fails with Conflict unless setting.Version is that of the current row.
+// SetSetting stores a valid setting. With an image, it fails with Conflict unless setting.Version is that of the
+// current row.
 func (m *Member) SetSetting(ctx context.Context, setting *clusterpb.OperatorSetting) error {
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetSetting{SetSetting: setting}})
 }

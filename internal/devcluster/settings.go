@@ -18,7 +18,10 @@ func (c *Cluster) ensureSettings(ctx context.Context) error {
 		return err
 	}
 	config := client.Config{
-		Endpoints: slices.Concat(status.Endpoints[East], status.Endpoints[West]), AccessKey: status.AccessKey, SecretKey: status.SecretKey,
+		Endpoints: slices.Concat(
+			status.Endpoints[East],
+			status.Endpoints[West],
+		), AccessKey: status.AccessKey, SecretKey: status.SecretKey,
 	}
 	if config.TLS, err = c.LoadClientTLS(); err != nil {
 		return err

@@ -1,9 +1,11 @@
 // Package imagefile defines the stored form of an image: one flattened file tree and its configuration.
 //
-// The stream is an S2-compressed tar archive. Its first member is config.json, and the others lie below root/, in depth-first
-// order, with the names of one directory sorted bytewise. The digest is the SHA-256 of the uncompressed archive.
+// The stream is an S2-compressed tar archive. Its first member is config.json, and the others lie below root/, in
+// depth-first order, with the names of one directory sorted bytewise. The digest is the SHA-256 of the uncompressed
+// archive.
 //
-// Writer and Reader enforce the same invariants, so a consumer may create the entries in order and never leaves its directory:
+// Writer and Reader enforce the same invariants, so a consumer may create the entries in order and never leaves its
+// directory:
 //
 //   - A path is relative and clean, and occurs once. Its parent is the root or an earlier directory entry, never a link.
 //   - A hard link names an earlier regular file.
@@ -54,7 +56,8 @@ var digestPattern = regexp.MustCompile(`^sha256:[0-9a-f]{64}$`)
 // IsDigest reports whether text is "sha256:" and 64 lower-case hexadecimal digits.
 func IsDigest(text string) bool { return digestPattern.MatchString(text) }
 
-// sandboxDirectories hide what an image has at or below these paths. A prefix below /tmp is mounted into the task's own.
+// sandboxDirectories hide what an image has at or below these paths. A prefix below /tmp is mounted into the task's
+// own.
 var sandboxDirectories = []string{"/dev", "/input", "/mobula", "/output", "/proc", "/sys", "/var/tmp", "/work"}
 
 // Config is what an image has besides its files.

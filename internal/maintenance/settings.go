@@ -1,6 +1,7 @@
 package maintenance
 
-// A node's flag takes precedence over the cluster's setting, and that over the default. Work in progress reads them again.
+// A node's flag takes precedence over the cluster's setting, and that over the default. Work in progress reads them
+// again.
 
 import (
 	"cmp"

@@ -31,7 +31,9 @@ func (w *Workload) runImageJob(random *rand.Rand) bool {
 	}
 	defer os.RemoveAll(prefix)
 	job := w.newJob([]api.Phase{{Type: api.Map, Command: imageMapCommand}})
-	job.Spec.Inputs = []string{client.FormatURL(w.recorder.history.Bucket, w.groups[random.IntN(len(w.groups))].getDirectory())}
+	job.Spec.Inputs = []string{
+		client.FormatURL(w.recorder.history.Bucket, w.groups[random.IntN(len(w.groups))].getDirectory()),
+	}
 	job.Spec.Image, job.Image = w.newUniqueKey("", "image"), &JobImage{Markers: map[string]string{}}
 	defer w.recorder.Failover.RemoveImage(w.ctx, job.Spec.Image) //nolint:errcheck // A remaining image is harmless.
 	// The name has an earlier version, which a stale read would select.
@@ -56,11 +58,18 @@ func (w *Workload) runImageJob(random *rand.Rand) bool {
 func (w *Workload) addImageVersion(job *Job, prefix string) (reference string, err error) {
 	marker := w.newUniqueKey("", "marker") + "."
 	program := filepath.Join(prefix, "bin", "print-marker")
-	err = errors.Join(os.MkdirAll(filepath.Dir(program), 0o755), os.WriteFile(program, []byte("#!/bin/sh\necho "+marker+"\n"), 0o755))
+	err = errors.Join(
+		os.MkdirAll(filepath.Dir(program), 0o755),
+		os.WriteFile(program, []byte("#!/bin/sh\necho "+marker+"\n"), 0o755),
+	)
 	if err != nil {
 		return "", err
 	}
-	image, err := w.recorder.Failover.AddImage(w.stopping, job.Spec.Image, client.ImageSource{Prefix: prefix, Base: api.HostImage})
+	image, err := w.recorder.Failover.AddImage(
+		w.stopping,
+		job.Spec.Image,
+		client.ImageSource{Prefix: prefix, Base: api.HostImage},
+	)
 	if err != nil {
 		return "", err
 	}

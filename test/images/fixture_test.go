@@ -63,7 +63,10 @@ func startCluster(t *testing.T) (session, *devcluster.Status) {
 func (s session) addUser(t *testing.T, name string) session {
 	s.t = t
 	key := decodeLines[api.UserCredentials](t, s.run("admin", "user", "add", name, "--json"))[0]
-	s.environment = slices.Concat(s.environment, []string{"AWS_ACCESS_KEY_ID=" + key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + key.SecretKey})
+	s.environment = slices.Concat(
+		s.environment,
+		[]string{"AWS_ACCESS_KEY_ID=" + key.AccessKey, "AWS_SECRET_ACCESS_KEY=" + key.SecretKey},
+	)
 	s.run("mb", "s3://"+name)
 	imagetest.WriteFile(t, s.home+"/input", "input\n")
 	s.run("cp", "input", "s3://"+name+"/input")

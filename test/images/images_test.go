@@ -86,7 +86,11 @@ func testNamesAndDigests(t *testing.T, administrator session) {
 	for _, image := range user.listImages() {
 		isCurrent[image.Reference] = image.IsCurrent
 	}
-	require.Equal(t, map[string]bool{first: false, second: true, "other" + strings.TrimPrefix(first, "tool"): true}, isCurrent)
+	require.Equal(
+		t,
+		map[string]bool{first: false, second: true, "other" + strings.TrimPrefix(first, "tool"): true},
+		isCurrent,
+	)
 	user.run("image", "rm", first)
 	user.requireFailure("does not exist", "run", "--image", first, "--map", printVersion, input)
 	require.Equal(t, "2", user.run("run", "--image", "tool", "--map", printVersion, input))
@@ -112,7 +116,16 @@ func testSharing(t *testing.T, administrator session) {
 	requireNoAccess := func() {
 		for _, image := range []string{"tool", "owner/tool", first, "owner/" + first} {
 			reader.requireFailure("does not exist, or is not shared", buildRun(image)...)
-			reader.requireFailure("does not exist, or is not shared", "image", "add", "copy", "--prefix", reader.home, "--base", image)
+			reader.requireFailure(
+				"does not exist, or is not shared",
+				"image",
+				"add",
+				"copy",
+				"--prefix",
+				reader.home,
+				"--base",
+				image,
+			)
 		}
 		require.Empty(t, reader.listImages())
 	}
@@ -147,7 +160,10 @@ func testRegistry(t *testing.T, administrator session) {
 	image, err := mutate.AppendLayers(empty.Image,
 		static.NewLayer(archive, types.OCIUncompressedLayer), static.NewLayer(upper, types.OCIUncompressedLayer))
 	require.NoError(t, err)
-	image, err = mutate.Config(image, v1.Config{Env: []string{"PATH=/opt:/bin", "A=a", "B=b", "HOME=/root"}, Entrypoint: []string{"false"}})
+	image, err = mutate.Config(
+		image,
+		v1.Config{Env: []string{"PATH=/opt:/bin", "A=a", "B=b", "HOME=/root"}, Entrypoint: []string{"false"}},
+	)
 	require.NoError(t, err)
 	server := httptest.NewServer(registry.New(registry.Logger(log.New(io.Discard, "", 0))))
 	defer server.Close()
@@ -170,7 +186,11 @@ func testPrefix(t *testing.T, administrator session) {
 	user.run("image", "rm", "base")
 	imagetest.WriteFile(t, prefix+"/bin/cat", "changed")
 	for image, expected := range map[string]string{"on-base": "1", "on-host": "host"} {
-		require.Equal(t, prefix+"/bin/cat\n"+expected, user.run("run", "--image", image, "--map", "cat", "s3://installer/input"))
+		require.Equal(
+			t,
+			prefix+"/bin/cat\n"+expected,
+			user.run("run", "--image", image, "--map", "cat", "s3://installer/input"),
+		)
 	}
 	user.requireFailure("would hide prefix /output/env", "image", "add", "hidden", "--prefix", "/output/env")
 }
@@ -229,7 +249,17 @@ func testDefaultImage(t *testing.T, administrator session) {
 func testPins(t *testing.T, administrator session, storageNodes []string) {
 	owner, user := administrator.addUser(t, "remover"), administrator.addUser(t, "submitter")
 	submit := func(image string) string {
-		return user.run("job", "submit", "--image", image, "--map", printVersion, "--reduce", "cat - /version", "s3://submitter/input")
+		return user.run(
+			"job",
+			"submit",
+			"--image",
+			image,
+			"--map",
+			printVersion,
+			"--reduce",
+			"cat - /version",
+			"s3://submitter/input",
+		)
 	}
 	for _, name := range []string{"moved", "removed", "retried"} {
 		owner.addImage(name, name)
@@ -238,7 +268,11 @@ func testPins(t *testing.T, administrator session, storageNodes []string) {
 	for _, node := range storageNodes {
 		administrator.run("admin", "node", "cordon", node, "--yes")
 	}
-	ids := map[string]string{"moved": submit("remover/moved"), "removed": submit("remover/removed"), "retried": submit("remover/retried")}
+	ids := map[string]string{
+		"moved":   submit("remover/moved"),
+		"removed": submit("remover/removed"),
+		"retried": submit("remover/retried"),
+	}
 	user.run("job", "cancel", ids["retried"])
 	owner.addImage("moved", "wrong")
 	owner.run("image", "rm", "removed")

@@ -112,7 +112,11 @@ func (h *handler) shareImage(c *call, share *api.ImageShare) (*api.ImageShare, e
 	if d.err == nil {
 		d.err = h.images.CheckSharedName(c.Context(), grant)
 	}
-	return share, h.changeAccess(c, d, &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_PutGrant{PutGrant: grant}})
+	return share, h.changeAccess(
+		c,
+		d,
+		&clusterpb.AccessChange{Operation: &clusterpb.AccessChange_PutGrant{PutGrant: grant}},
+	)
 }
 
 func (h *handler) unshareImage(c *call) error {

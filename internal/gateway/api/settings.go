@@ -73,7 +73,10 @@ func (h *handler) listSettings(c *call) (*api.SettingList, error) {
 
 func (h *handler) setSetting(c *call, request *api.SettingValue) (*api.Setting, error) {
 	name := c.PathValue("name")
-	index := slices.IndexFunc(settingDefinitions, func(definition settingDefinition) bool { return definition.name == name })
+	index := slices.IndexFunc(
+		settingDefinitions,
+		func(definition settingDefinition) bool { return definition.name == name },
+	)
 	if index < 0 {
 		return nil, rpc.Errorf(rpc.Invalid, "%.80q is not a setting; 'mobula admin settings ls' lists them", name)
 	}

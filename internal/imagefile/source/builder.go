@@ -34,7 +34,8 @@ func NewBuilder() *Builder { return &Builder{files: tree.New()} }
 // Close removes the temporary files.
 func (b *Builder) Close() { b.files.Close() }
 
-// AddLocation imports docker://REFERENCE, or a directory or tar archive that holds a container image or a root file system.
+// AddLocation imports docker://REFERENCE, or a directory or tar archive that holds a container image or a root file
+// system.
 func (b *Builder) AddLocation(ctx context.Context, location, platformText string) error {
 	platform, err := parsePlatform(platformText)
 	if err != nil {
@@ -97,7 +98,11 @@ func ListPrefixPaths(directory string) ([]string, error) {
 		return []string{absolute}, nil
 	}
 	if strings.HasPrefix(absolute, resolved+"/") || strings.HasPrefix(resolved, absolute+"/") {
-		return nil, fmt.Errorf("prefix %s is a link to %s, and one lies inside the other; name the real path", absolute, resolved)
+		return nil, fmt.Errorf(
+			"prefix %s is a link to %s, and one lies inside the other; name the real path",
+			absolute,
+			resolved,
+		)
 	}
 	return []string{absolute, resolved}, imagefile.CheckPrefix(resolved)
 }
@@ -144,7 +149,10 @@ func (b *Builder) ListWarnings() (warnings []string) {
 		warnings = append(warnings, "the image has no bash, so it runs only plain pipelines of programs")
 	}
 	if _, fileName := b.files.FindProgram(b.config.GetSearchPath(systemPath), "awk"); fileName == "mawk" {
-		warnings = append(warnings, "the image's awk is mawk, some builds of which print integers above 2^31 wrongly; install gawk")
+		warnings = append(
+			warnings,
+			"the image's awk is mawk, some builds of which print integers above 2^31 wrongly; install gawk",
+		)
 	}
 	return warnings
 }

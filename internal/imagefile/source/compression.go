@@ -29,7 +29,12 @@ func (r contextReader) Read(data []byte) (int, error) {
 
 // readDecompressed passes the content of a plain or compressed stream to consume. It then reads the rest,
 // so the stream's own checksum is verified, and a hash of either form covers all of it.
-func readDecompressed(ctx context.Context, source io.Reader, observer io.Writer, consume func(io.Reader) error) (err error) {
+func readDecompressed(
+	ctx context.Context,
+	source io.Reader,
+	observer io.Writer,
+	consume func(io.Reader) error,
+) (err error) {
 	buffered := bufio.NewReaderSize(source, readBufferSize)
 	content := io.Reader(buffered)
 	switch magic, peekErr := buffered.Peek(10); {

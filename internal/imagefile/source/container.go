@@ -61,7 +61,8 @@ func (c digestCheck) verify() error {
 	return nil
 }
 
-// readVerified passes the blob's bytes to consume. A wrong digest takes precedence over the errors that it may have caused.
+// readVerified passes the blob's bytes to consume. A wrong digest takes precedence over the errors that it may have
+// caused.
 func (b blob) readVerified(ctx context.Context, consume func(io.Reader) error) error {
 	check, err := newDigestCheck(b.digest)
 	if err != nil {
@@ -85,7 +86,8 @@ func (b blob) readVerified(ctx context.Context, consume func(io.Reader) error) e
 
 func (b *Builder) addContainer(ctx context.Context, image *containerImage, platform v1.Platform) error {
 	config, diffIDs := image.config, image.config.RootFS.DiffIDs
-	if cmp.Or(config.OS, platform.OS) != platform.OS || cmp.Or(config.Architecture, platform.Architecture) != platform.Architecture {
+	if cmp.Or(config.OS, platform.OS) != platform.OS ||
+		cmp.Or(config.Architecture, platform.Architecture) != platform.Architecture {
 		return fmt.Errorf("the image is for %s/%s, expected %s; name the nodes' platform if that differs",
 			config.OS, config.Architecture, platform)
 	}
@@ -107,7 +109,10 @@ func (b *Builder) addLayer(ctx context.Context, layer blob, diffID v1.Hash) erro
 	if err != nil {
 		return err
 	}
-	err = layer.readVerified(ctx, func(stored io.Reader) error { return readDecompressed(ctx, stored, check, b.files.AddLayer) })
+	err = layer.readVerified(
+		ctx,
+		func(stored io.Reader) error { return readDecompressed(ctx, stored, check, b.files.AddLayer) },
+	)
 	if err != nil {
 		return err
 	}

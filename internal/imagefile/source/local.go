@@ -91,7 +91,8 @@ func (s localStore) decodeDocument(name string, source blob, document any) error
 	return nil
 }
 
-// findImage returns nil for a root file system. Docker writes both formats, and only its own lists just what it has saved.
+// findImage returns nil for a root file system. Docker writes both formats, and only its own lists just what it has
+// saved.
 func (s localStore) findImage(platform v1.Platform) (*containerImage, error) {
 	var saved tarball.Manifest
 	err := s.decodeDocument("manifest.json", s.getBlob("manifest.json", v1.Hash{}), &saved)

@@ -92,7 +92,9 @@ func newContainer(t *testing.T, layers ...[]string) v1.Image {
 	image := empty.Image
 	for _, members := range layers {
 		archive := imagetest.BuildArchive(t, members...)
-		layer, err := tarball.LayerFromOpener(func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(archive)), nil })
+		layer, err := tarball.LayerFromOpener(
+			func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(archive)), nil },
+		)
 		require.NoError(t, err)
 		image, err = mutate.AppendLayers(image, layer)
 		require.NoError(t, err)
@@ -153,7 +155,12 @@ func TestLayersAreFlattened(t *testing.T) {
 		"devices":                {[]string{"a=1", "dev/x=2"}, []string{"a!", "b => a", "dev/null!"}, []string{"dev/"}},
 		"setuid":                 {nil, []string{"su*=1"}, []string{"su*=1"}},
 	} {
-		require.Equal(t, test.expected, requireImport(t, writeLayout(t, newContainer(t, test.lower, test.upper))).entries, description)
+		require.Equal(
+			t,
+			test.expected,
+			requireImport(t, writeLayout(t, newContainer(t, test.lower, test.upper))).entries,
+			description,
+		)
 	}
 }
 
@@ -185,7 +192,11 @@ func TestInvalidArchivesAreRejected(t *testing.T) {
 }
 
 func TestAllSourcesOfOneContentHaveOneDigest(t *testing.T) {
-	container := newContainer(t, []string{"bin/bash*=1", "old=2"}, []string{".wh.old=", "etc/a=3", "etc/b => etc/a", "sh -> bin/bash"})
+	container := newContainer(
+		t,
+		[]string{"bin/bash*=1", "old=2"},
+		[]string{".wh.old=", "etc/a=3", "etc/b => etc/a", "sh -> bin/bash"},
+	)
 	root := t.TempDir()
 	imagetest.WriteFile(t, root+"/bin/bash", "1")
 	require.NoError(t, os.Mkdir(root+"/etc", 0o750))
@@ -201,7 +212,10 @@ func TestAllSourcesOfOneContentHaveOneDigest(t *testing.T) {
 	} {
 		require.Equal(t, expected.digest, requireImport(t, location).digest, location)
 	}
-	configured, err := mutate.Config(container, v1.Config{Env: []string{"B=1", "A=x=y", "B=2"}, User: "1", Entrypoint: []string{"x"}})
+	configured, err := mutate.Config(
+		container,
+		v1.Config{Env: []string{"B=1", "A=x=y", "B=2"}, User: "1", Entrypoint: []string{"x"}},
+	)
 	require.NoError(t, err)
 	image := requireImport(t, saveImage(t, configured))
 	require.Equal(t, []string{"A=x=y", "B=2"}, image.config.Environment)
@@ -222,8 +236,12 @@ func TestWrongDigestsAreRejected(t *testing.T) {
 	digest, err := layer.Digest()
 	require.NoError(t, err)
 	// Docker before version 25 names a layer by an ID that is no digest.
-	legacy := imagetest.BuildArchive(t, "id/layer.tar="+string(original), `manifest.json=[{"Config":"c.json","Layers":["id/layer.tar"]}]`,
-		fmt.Sprintf(`c.json={"rootfs":{"diff_ids":[%q]}}`, digest))
+	legacy := imagetest.BuildArchive(
+		t,
+		"id/layer.tar="+string(original),
+		`manifest.json=[{"Config":"c.json","Layers":["id/layer.tar"]}]`,
+		fmt.Sprintf(`c.json={"rootfs":{"diff_ids":[%q]}}`, digest),
+	)
 	for _, archive := range [][]byte{packed, saved, legacy} {
 		requireImport(t, writeTemporaryFile(t, archive))
 		_, err = importLocation(t, writeTemporaryFile(t, bytes.ReplaceAll(archive, original, changed)))
@@ -280,7 +298,11 @@ func TestPlainHTTPIsPermittedOnlyOnLoopback(t *testing.T) {
 		"http://192.0.2.1:5000/": 0, "http://registry.invalid/": 0, "http://localhost.invalid/": 0,
 	} {
 		inner := &recordingTransport{}
-		_, err := encryptingTransport{inner}.RoundTrip(httptest.NewRequest(http.MethodGet, url, nil)) //nolint:bodyclose // It fails.
+		_, err := encryptingTransport{
+			inner,
+		}.RoundTrip(
+			httptest.NewRequest(http.MethodGet, url, nil),
+		) //nolint:bodyclose // It fails.
 		require.Error(t, err)
 		require.Equal(t, expectedCount, inner.requestCount, url)
 	}

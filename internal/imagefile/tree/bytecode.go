@@ -9,8 +9,9 @@ import (
 	"github.com/mobula-store/mobula/internal/imagefile"
 )
 
-// Python uses a .pyc file only if its header has the source's modification time (PEP 552). So a source keeps its time exactly
-// where the default time would change that comparison: current bytecode stays current, and stale bytecode stays stale.
+// Python uses a .pyc file only if its header has the source's modification time (PEP 552). So a source keeps its
+// time exactly where the default time would change that comparison: current bytecode stays current, and stale
+// bytecode stays stale.
 
 // bytecodeHeaderSize covers the time, which is at offset 8 after zero flags since Python 3.7, and at offset 4 before.
 const bytecodeHeaderSize = 12

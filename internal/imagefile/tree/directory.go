@@ -26,8 +26,9 @@ type directoryWalk struct {
 	linkedInodes map[fileID]*inode
 }
 
-// AddDirectory makes the local directory the content of each of targets, which it replaces. It follows no link below directory,
-// and does not descend into its skippedNames. The files are read by Write, which fails if one has changed.
+// AddDirectory makes the local directory the content of each of targets, which it replaces. It follows no link
+// below directory, and does not descend into its skippedNames. The files are read by Write, which fails if one has
+// changed.
 func (t *Tree) AddDirectory(ctx context.Context, directory string, targets, skippedNames []string) error {
 	walk := &directoryWalk{ctx: ctx, tree: t, linkedInodes: map[fileID]*inode{}}
 	top := &node{inode: implicitDirectory}

@@ -1,7 +1,7 @@
 // Package tree flattens directories, tar archives and layers into one file tree, and writes it as an image.
 //
-// The names are kept in memory, and no entry's path reaches the file system. So whatever an archive holds, nothing is written
-// but one temporary file, with the archives' compressed content.
+// The names are kept in memory, and no entry's path reaches the file system. So whatever an archive holds, nothing
+// is written but one temporary file, with the archives' compressed content.
 package tree
 
 import (

@@ -15,7 +15,8 @@ import (
 type WriteOptions struct {
 	// Config lacks the sizes, which Write computes.
 	Config imagefile.Config
-	// KeepsAttributes keeps permissions, times, named pipes and KernelDirectories. Otherwise the digest depends on none of them.
+	// KeepsAttributes keeps permissions, times, named pipes and KernelDirectories. Otherwise the digest depends on
+	// none of them.
 	KeepsAttributes bool
 }
 

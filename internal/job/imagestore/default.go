@@ -1,8 +1,8 @@
 package imagestore
 
-// The default image is a copy that belongs to no user, so neither a moved name nor a removal changes it. The copy's key starts
-// with the version of the setting that it is to replace, and the control group refuses it under any other. So once the
-// setting has a later version and names another key, the copy can never be referenced.
+// The default image is a copy that belongs to no user, so neither a moved name nor a removal changes it. The copy's
+// key starts with the version of the setting that it is to replace, and the control group refuses it under any
+// other. So once the setting has a later version and names another key, the copy can never be referenced.
 
 import (
 	"cmp"
@@ -51,7 +51,12 @@ func (s *Store) SetDefault(ctx context.Context, user *clusterpb.User, text strin
 	return nil
 }
 
-func (s *Store) copyImage(ctx context.Context, user *clusterpb.User, text string, settingVersion uint64) (*clusterpb.Image, error) {
+func (s *Store) copyImage(
+	ctx context.Context,
+	user *clusterpb.User,
+	text string,
+	settingVersion uint64,
+) (*clusterpb.Image, error) {
 	image, err := s.Resolve(ctx, user, text)
 	if err != nil || text == api.HostImage {
 		return image, err

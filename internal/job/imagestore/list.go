@@ -130,5 +130,10 @@ func (s *Store) CheckOwnsNoImage(ctx context.Context, user *clusterpb.User) erro
 		return err
 	}
 	name, _, _ := strings.Cut(page.Objects[0].Key, "/")
-	return rpc.Errorf(rpc.Conflict, "user %q still owns image %s; remove it with 'mobula image rm %[1]s/%[2]s'", user.Name, name)
+	return rpc.Errorf(
+		rpc.Conflict,
+		"user %q still owns image %s; remove it with 'mobula image rm %[1]s/%[2]s'",
+		user.Name,
+		name,
+	)
 }

@@ -20,7 +20,11 @@ var errNoDefaultImage = rpc.Errorf(rpc.Invalid, "no image is named, and the clus
 
 // newAbsentError does not tell a missing image from one that the user may not see.
 func newAbsentError(requested reference) error {
-	return rpc.Errorf(rpc.Absent, "image %s does not exist, or is not shared with you; 'mobula image ls' lists yours", requested)
+	return rpc.Errorf(
+		rpc.Absent,
+		"image %s does not exist, or is not shared with you; 'mobula image ls' lists yours",
+		requested,
+	)
 }
 
 // Resolve returns the version that text selects for user, with a name that is valid for that user.
@@ -72,7 +76,8 @@ func (s *Store) resolveInMap(
 func listCandidateOwners(clusterMap *cluster.Map, user *clusterpb.User, requested reference) []*clusterpb.User {
 	var owners []*clusterpb.User
 	addOwner := func(owner *clusterpb.User) {
-		if owner != nil && clusterMap.IsAllowed(user, getUserBucket(owner.Id), requested.getKeyPrefix(), cluster.PermissionRead) {
+		if owner != nil &&
+			clusterMap.IsAllowed(user, getUserBucket(owner.Id), requested.getKeyPrefix(), cluster.PermissionRead) {
 			owners = append(owners, owner)
 		}
 	}

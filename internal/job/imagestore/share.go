@@ -62,8 +62,14 @@ func listGrantees(clusterMap *cluster.Map, grants []*clusterpb.Grant, shared ref
 	return users, groups
 }
 
-// deleteGrants proposes without the attempt in ctx, because the control group applies only one change for each invocation.
-func (s *Store) deleteGrants(ctx context.Context, clusterMap *cluster.Map, bucket *clusterpb.Bucket, removed reference) error {
+// deleteGrants proposes without the attempt in ctx, because the control group applies only one change for each
+// invocation.
+func (s *Store) deleteGrants(
+	ctx context.Context,
+	clusterMap *cluster.Map,
+	bucket *clusterpb.Bucket,
+	removed reference,
+) error {
 	ctx, cancel := object.WithStepTimeout(invocation.WithoutAttempt(ctx))
 	defer cancel()
 	for _, grant := range clusterMap.ListGrants(func(bucketID, _ uint64) bool { return bucketID == bucket.Id }) {

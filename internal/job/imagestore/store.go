@@ -5,9 +5,10 @@
 //	NAME/sha256:DIGEST   a version, in the format of package imagefile, with its summary in the attributes
 //	NAME/current         empty; its attributes have the digest that NAME selects
 //
-// A version is committed only after its bytes have been verified, so a key never holds other content than its digest names.
-// A name is shared by a read grant on NAME/. A job pins the version like an asset, which keeps it after its removal.
-// The objects are their own catalog: an interrupted request leaves a version that its owner can list and remove.
+// A version is committed only after its bytes have been verified, so a key never holds other content than its
+// digest names. A name is shared by a read grant on NAME/. A job pins the version like an asset, which keeps it
+// after its removal. The objects are their own catalog: an interrupted request leaves a version that its owner can
+// list and remove.
 package imagestore
 
 import (
@@ -83,7 +84,13 @@ func decodeSummary(stored *metadatapb.Object) *clusterpb.Image {
 }
 
 // PutContent stores size bytes of content as a version of the user's name, if they are an image with digest.
-func (s *Store) PutContent(ctx context.Context, user *clusterpb.User, name, digest string, content io.Reader, size int64) error {
+func (s *Store) PutContent(
+	ctx context.Context,
+	user *clusterpb.User,
+	name, digest string,
+	content io.Reader,
+	size int64,
+) error {
 	version, err := parseOwnVersion(name, digest)
 	if err != nil {
 		return err

@@ -15,7 +15,12 @@ import (
 
 // resolveImage adds the image that reference selects to the plan and its snapshot. The plan gets no read scope for it,
 // so neither a removal nor the end of a share stops a job that has been submitted.
-func (s *Service) resolveImage(ctx context.Context, user *clusterpb.User, reference string, resolved *resolvedSpec) error {
+func (s *Service) resolveImage(
+	ctx context.Context,
+	user *clusterpb.User,
+	reference string,
+	resolved *resolvedSpec,
+) error {
 	image, err := s.images.Resolve(ctx, user, reference)
 	if err != nil || image.Digest == "" {
 		return err
@@ -42,8 +47,12 @@ func checkPlainCommands(plan *jobpb.Plan) error {
 	for _, command := range commands {
 		// An interactive shell has the command bash.
 		if parsed, err := shell.Parse(command); err != nil || parsed.GetPipeline() == nil || command == "bash" {
-			return rpc.Errorf(rpc.Invalid, "image %s has no bash, so it runs only a plain pipeline of programs, which %.200q is not",
-				formatImage(plan), command)
+			return rpc.Errorf(
+				rpc.Invalid,
+				"image %s has no bash, so it runs only a plain pipeline of programs, which %.200q is not",
+				formatImage(plan),
+				command,
+			)
 		}
 	}
 	return nil
