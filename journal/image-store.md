@@ -66,7 +66,7 @@ A job checks its access to the image only at its submission. With a read scope, 
 
 The default image is a copy, made of hard links. Refusing `image rm` for it instead would need one transaction over a shard and the control group.
 
-A user's deletion is refused while they own an image. An upload that ends during the deletion still leaves a version that nobody can name.
+A user's deletion is refused while they own an image. An upload checks its user again before it commits. One that commits within the few milliseconds of the deletion itself would still leave a version that nobody can name, which only occupies space.
 
 ## Settings
 

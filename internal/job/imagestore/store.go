@@ -112,6 +112,12 @@ func (s *Store) PutContent(
 	} else if err != nil {
 		return err
 	}
+	// Nobody could name the image of a user who was deleted during the upload.
+	if current, err := s.objects.RefreshMap(ctx); err != nil {
+		return err
+	} else if current.GetUser(user.Id) == nil {
+		return rpc.Errorf(rpc.Denied, "user %s has been deleted", user.Name)
+	}
 	_, err = writer.CommitObject(encodeSummary(config), nil)
 	return err
 }
