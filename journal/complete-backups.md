@@ -70,7 +70,13 @@ copy, which is why only blobs of 16 MiB had that. The pacer now refunds a transf
 
 `go test ./internal/metadata/shard -run '^$' -bench OverwriteWithBackup -benchtime 100000x`, on a loaded machine. It includes encoding the command.
 
-COST_TABLE
+| Overwrite | Median of 5 runs (range), µs | Allocations |
+| --- | --- | --- |
+| No backup | 27.5 (24.4 to 32.3) | 53 |
+| Of a version that the backup does not list | 29.9 (28.8 to 30.2) | 53 |
+| Of a listed version | 27.2 (25.6 to 28.5) | 56 |
+
+The differences are within the noise, at a load average of 87.
 
 A retained blob has one row, and its copies' rows move there instead of into the garbage queue. A backup adds three log entries to each shard, and no pause.
 Each shard's leader reads one row a second, and the leader of shard 0 one of each shard. A restore ends with a scan like that of `fsck`, which was not measured on a full shard.

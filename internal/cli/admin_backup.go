@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"cmp"
-	"errors"
 	"io"
 	"slices"
 	"strings"
@@ -19,7 +17,12 @@ import (
 	"github.com/mobula-store/mobula/client"
 )
 
-const unreadableTimeout = 10 * time.Second
+const (
+	// restoreCheckTimeout covers a scan of full shards, and the rebuilding of their replicas.
+	restoreCheckTimeout = time.Hour
+	// Storage nodes may still be starting, so objects count as unreadable only after unreadableTimeout.
+	unreadableTimeout = 10 * time.Second
+)
 
 func newAdminBackupCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -29,7 +32,8 @@ func newAdminBackupCommand() *cobra.Command {
 	command.Long = command.Short + ".\n\nThe cluster retains the bytes that the backup lists, until a later backup replaces it,\n" +
 		"'mobula admin release-backup' releases it, or the deleted bytes exceed --max-retained."
 	var options client.BackupOptions
-	command.Flags().Func("max-retained", "retain at most this `size` of deleted bytes (default: a quarter of the free space)",
+	command.Flags().Func("max-retained",
+		"retain at most this `size` of deleted bytes (default: a quarter of the free space)",
 		func(text string) error {
 			options.MaxRetainedBytes = new(int64)
 			return newSizeParser(options.MaxRetainedBytes)(text)
@@ -43,7 +47,8 @@ func newAdminBackupCommand() *cobra.Command {
 		if *asJSON {
 			return printJSON(in.stdout, backup)
 		}
-		_, err = fmt.Fprintf(in.stdout, "Saved %d Raft groups as of %s in %s.\nThe cluster retains up to %s of deleted bytes for backup %s.\n",
+		_, err = fmt.Fprintf(in.stdout,
+			"Saved %d Raft groups as of %s in %s.\nThe cluster retains up to %s of deleted bytes for backup %s.\n",
 			len(backup.Groups), backup.Time.Format(time.RFC3339), in.arguments[0], formatBytes(backup.MaxRetainedBytes), backup.ID)
 		return err
 	})
@@ -91,32 +96,31 @@ func printRecoveryStatus(output io.Writer, status *api.ClusterStatus) {
 		fmt.Fprint(output, "the writes that a recovery has undone await 'mobula admin salvage'\n\n")
 	}
 	for _, backup := range status.Recovery.Backups {
-		fmt.Fprintf(output, "backup %s of %s: %s; retains %d deleted objects, %s of at most %s\n\n", backup.ID, formatTime(backup.Time),
+		fmt.Fprintf(output, "backup %s of %s: %s; retains %d deleted objects, %s of at most %s\n\n", backup.ID,
+			formatTime(backup.Time),
 			backup.State, backup.RetainedCount, formatBytes(backup.RetainedBytes), formatBytes(backup.MaxRetainedBytes))
 	}
 }
 
-// waitForRestoreCheck returns the number of restored objects that have no copy. The check takes as long as a scan of the records.
-// Storage nodes may still be starting, so a positive number counts only after unreadableTimeout.
+// waitForRestoreCheck returns the number of restored objects that have no copy.
 func waitForRestoreCheck(in *invocation) (unreadableCount int64, err error) {
-	for answerTime, readableTime := time.Now(), time.Now(); ; {
-		status, err := in.client.GetClusterStatus(in.ctx)
-		if isRefusal(err) {
+	ctx, cancel := context.WithTimeout(in.ctx, restoreCheckTimeout)
+	defer cancel()
+	for lastReadableTime := time.Now(); ; {
+		status, err := in.client.GetClusterStatus(ctx)
+		switch {
+		case isRefusal(err):
 			return 0, err
+		case err != nil || status.Recovery == nil:
+			lastReadableTime = time.Now()
+		case status.Recovery.UnreadableCount == 0 && !status.Recovery.Checking:
+			return 0, nil
+		case status.Recovery.UnreadableCount == 0:
+			lastReadableTime = time.Now()
+		case time.Since(lastReadableTime) > unreadableTimeout:
+			return status.Recovery.UnreadableCount, nil
 		}
-		if err != nil || status.Recovery == nil {
-			if time.Since(answerTime) > salvageReadinessTimeout {
-				return 0, cmp.Or(err, errors.New("the shards do not answer"))
-			}
-			readableTime = time.Now()
-		} else if answerTime, unreadableCount = time.Now(), status.Recovery.UnreadableCount; unreadableCount == 0 {
-			if readableTime = time.Now(); !status.Recovery.Checking {
-				return 0, nil
-			}
-		} else if time.Since(readableTime) > unreadableTimeout {
-			return unreadableCount, nil
-		}
-		if err := wait.Sleep(in.ctx, salvagePollInterval); err != nil {
+		if err := wait.Sleep(ctx, salvagePollInterval); err != nil {
 			return 0, err
 		}
 	}
@@ -141,7 +145,8 @@ func finishRestore(in *invocation, skipsSalvage bool) error {
 
 func newAdminRestoreCommand() *cobra.Command {
 	var isDryRun, acceptDataLoss, skipsSalvage, isRestored bool
-	command := newChangeCommand("restore [DIRECTORY]", "Continue after metadata was lost or rolled back, and delete nothing",
+	command := newChangeCommand("restore [DIRECTORY]",
+		"Continue after metadata was lost or rolled back, and delete nothing",
 		"continue although replicas that may be intact do not answer",
 		func(c *client.Client, ctx context.Context, directory string, request api.ChangeRequest) (*api.ChangePlan, error) {
 			if directory == "" {
@@ -156,7 +161,8 @@ func newAdminRestoreCommand() *cobra.Command {
 	command.Long = command.Short + ".\n\nWith DIRECTORY, each group that has lost metadata continues at once from that backup, or from a replica\n" +
 		"that is newer, and the objects that were written since are copied to s3://" + defaultSalvageBucket + "/lost+found/.\n" +
 		"Without it, each continues from what its replicas have, which needs --yes."
-	command.Flags().BoolVar(&skipsSalvage, "no-salvage", false, "leave the objects that are newer than the backup to 'mobula admin salvage'")
+	command.Flags().BoolVar(&skipsSalvage, "no-salvage", false,
+		"leave the objects that are newer than the backup to 'mobula admin salvage'")
 	command.PostRunE = runWithClient(func(in *invocation) error {
 		if isRestored {
 			return finishRestore(in, skipsSalvage)
@@ -164,7 +170,8 @@ func newAdminRestoreCommand() *cobra.Command {
 		return nil
 	})
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only print what would happen")
-	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false, "with DIRECTORY and --yes, also return the groups that are intact to the backup")
+	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false,
+		"with DIRECTORY and --yes, also return the groups that are intact to the backup")
 	command.Args = cobra.MaximumNArgs(1)
 	command.PreRunE = func(command *cobra.Command, arguments []string) error {
 		switch {

@@ -24,7 +24,8 @@ func WithOperator(ctx context.Context, accessKeyID string) context.Context {
 	return context.WithValue(ctx, operatorKey{}, accessKeyID)
 }
 
-// NewAmendment returns the amendment that suspends all keys but that of WithOperator. That key is sealed under the present secrets.key.
+// NewAmendment returns the amendment that suspends all keys but that of WithOperator. That key is sealed under the
+// present secrets.key.
 func (m *Member) NewAmendment(ctx context.Context) (*clusterpb.BackupAmendment, error) {
 	id, _ := ctx.Value(operatorKey{}).(string)
 	amendment, current := &clusterpb.BackupAmendment{SuspendsKeys: true}, m.GetMap()
@@ -86,9 +87,11 @@ func (s *stateMachine) amendAccess(batch *pebble.Batch, amendment *clusterpb.Bac
 	return s.writeRows(batch, s.working.version, listSuspensions(s.working, amendment.Operator))
 }
 
-// recordInitialKeyRevocation follows a command that may have deleted the initial key, and the first one of format version 4.
+// recordInitialKeyRevocation follows a command that may have deleted the initial key, and the first one of format
+// version 4.
 func (s *stateMachine) recordInitialKeyRevocation(batch *pebble.Batch) error {
-	if s.working.settings.GetIsInitialKeyRevoked() || slices.ContainsFunc(s.working.ListAccessKeys(AdministratorID), isInitialKey) {
+	if s.working.settings.GetIsInitialKeyRevoked() ||
+		slices.ContainsFunc(s.working.ListAccessKeys(AdministratorID), isInitialKey) {
 		return nil
 	}
 	settings := proto.CloneOf(s.working.settings)
@@ -170,5 +173,7 @@ func setSalvagePending(m *Map, isPending bool) []*clusterpb.Row {
 
 // SetSalvagePending needs a majority only.
 func (m *Member) SetSalvagePending(ctx context.Context, isPending bool) error {
-	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetSalvagePending{SetSalvagePending: isPending}})
+	return m.execute(ctx, &clusterpb.Command{
+		Operation: &clusterpb.Command_SetSalvagePending{SetSalvagePending: isPending},
+	})
 }

@@ -9,8 +9,11 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 )
 
-// SelectUnreadableRecords returns the records of which no node confirms a copy. It leaves out those that have changed since page was read.
-func SelectUnreadableRecords(ctx context.Context, objects *object.Service, page []*metadatapb.BlobRecord) ([]*metadatapb.BlobRecord, error) {
+// SelectUnreadableRecords returns the records of which no node confirms a copy. It leaves out those that have changed
+// since page was read.
+func SelectUnreadableRecords(ctx context.Context, objects *object.Service,
+	page []*metadatapb.BlobRecord,
+) ([]*metadatapb.BlobRecord, error) {
 	problems := (&Checker{Objects: objects}).checkCopies(ctx, page)
 	var records []*metadatapb.BlobRecord
 	var copies []*blobpb.Copy

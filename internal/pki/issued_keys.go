@@ -1,7 +1,8 @@
 package pki
 
-// Whoever holds control.key can make any change, so it also issues an administrator's access key. Such a key is in no map:
-// its ID holds its expiry, and its secret is a MAC of the ID. So it works while the cluster has lost its metadata or its secrets.key.
+// Whoever holds control.key can make any change, so it also issues an administrator's access key. Such a key is in no
+// map: its ID holds its expiry, and its secret is a MAC of the ID. So it works while the cluster has lost its
+// metadata or its secrets.key.
 
 import (
 	"crypto/ecdsa"
@@ -46,7 +47,8 @@ func LoadKeyIssuer(directory string) (*KeyIssuer, error) {
 
 // IssueKey returns a key that expires IssuedKeyLifetime after now.
 func (i *KeyIssuer) IssueKey(now time.Time) (id, secret string, err error) {
-	id = fmt.Sprint(issuedKeyPrefix, now.Add(IssuedKeyLifetime).Unix(), issuedKeySeparator, rand.Text()[:issuedRandomLength])
+	id = fmt.Sprint(issuedKeyPrefix, now.Add(IssuedKeyLifetime).Unix(), issuedKeySeparator,
+		rand.Text()[:issuedRandomLength])
 	secret, err = i.DeriveSecret(id)
 	return id, secret, err
 }
@@ -57,7 +59,8 @@ func (i *KeyIssuer) DeriveSecret(id string) (string, error) {
 	return hex.EncodeToString(secret), err
 }
 
-// ParseIssuedKey returns the expiry in id, if that has the form of an issued key. Only its secret shows that it was issued.
+// ParseIssuedKey returns the expiry in id, if that has the form of an issued key. Only its secret shows that it was
+// issued.
 func ParseIssuedKey(id string) (expiry time.Time, isIssued bool) {
 	text, isIssued := strings.CutPrefix(id, issuedKeyPrefix)
 	if !isIssued {

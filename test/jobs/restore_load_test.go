@@ -76,7 +76,8 @@ func (c *churn) changeObject(ctx context.Context, gateway *client.Client, random
 // runJob has pins, intermediate outputs and outputs.
 func (c *churn) runJob(ctx context.Context) error {
 	id, err := c.East.SubmitJob(ctx, &api.JobSpec{
-		Phases: []api.Phase{{Type: api.Map, Command: "seq 500"}, {Type: api.Reduce, Command: "cat"}}, Inputs: []string{"s3://runs/in/"},
+		Phases: []api.Phase{{Type: api.Map, Command: "seq 500"}, {Type: api.Reduce, Command: "cat"}},
+		Inputs: []string{"s3://runs/in/"},
 	})
 	if err == nil {
 		_, err = c.East.WaitJob(ctx, id, client.WaitOptions{})
@@ -121,7 +122,8 @@ func (c *churn) waitForProgress(t *testing.T) {
 }
 
 func (c *churn) runAdmin(t require.TestingT, arguments ...string) {
-	output, err := c.NewCommand(devcluster.East, harness.Binary, append([]string{"admin"}, arguments...)...).CombinedOutput()
+	output, err := c.NewCommand(devcluster.East, harness.Binary,
+		append([]string{"admin"}, arguments...)...).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 }
 
@@ -134,7 +136,9 @@ func TestEveryObjectOfABackupUnderLoadIsReadableAfterTheLossOfAllMetadata(t *tes
 	stop := c.start(t)
 	defer stop()
 	c.waitForProgress(t)
-	_, err := c.East.SubmitJob(ctx, &api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: "sleep 3600"}}, Inputs: []string{"s3://runs/in/1*"}})
+	_, err := c.East.SubmitJob(ctx, &api.JobSpec{
+		Phases: []api.Phase{{Type: api.Map, Command: "sleep 3600"}}, Inputs: []string{"s3://runs/in/1*"},
+	})
 	require.NoError(t, err)
 	c.runAdmin(t, "backup", directory)
 	c.waitForProgress(t)
@@ -165,7 +169,8 @@ func TestEveryObjectOfABackupUnderLoadIsReadableAfterTheLossOfAllMetadata(t *tes
 			if version.IsDeleteMarker {
 				continue
 			}
-			require.NoError(t, c.West.CopyVersion(ctx, name, version.Key, version.VersionID, "copies", "copy"), "%s/%s", name, version.Key)
+			require.NoError(t, c.West.CopyVersion(ctx, name, version.Key, version.VersionID, "copies", "copy"), "%s/%s", name,
+				version.Key)
 			actual, _, err := c.West.GetObject(ctx, "copies", "copy")
 			require.NoError(t, err)
 			expected, _ := c.contents.Load(int(version.Size))

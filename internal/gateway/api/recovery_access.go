@@ -16,7 +16,8 @@ import (
 )
 
 // chooseAuthenticator handles the recovery routes on a gateway that cannot read the current map. If that map is lost,
-// and the gateway has not read it since its start, it also accepts the key in administrator.toml, unless that is known to be revoked.
+// and the gateway has not read it since its start, it also accepts the key in administrator.toml, unless that is
+// known to be revoked.
 func (h *handler) chooseAuthenticator(c *call) *auth.Authenticator {
 	member := h.objects.Member
 	mapAge := member.GetMapAge()
@@ -65,5 +66,7 @@ func (h *handler) resumeKeys(c *call, request *api.KeySelection) (*api.KeySelect
 	if request.User != "" {
 		selection.UserId = d.resolveUser(request.User).GetId()
 	}
-	return request, h.applyChange(c, d, selection, func(ctx context.Context) error { return h.objects.Member.ResumeKeys(ctx, selection) })
+	return request, h.applyChange(c, d, selection, func(ctx context.Context) error {
+		return h.objects.Member.ResumeKeys(ctx, selection)
+	})
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// NewAuthenticator returns an Authenticator that refreshes the cluster map before it rejects an unknown or suspended access key.
-// A key of issuer acts as the first administrator.
+// NewAuthenticator returns an Authenticator that refreshes the cluster map before it rejects an unknown or suspended
+// access key. A key of issuer acts as the first administrator.
 func NewAuthenticator(objects *object.Service, issuer *pki.KeyIssuer) *Authenticator {
 	findAccount := func(ctx context.Context, accessKeyID string) (user *clusterpb.User, secret string, err error) {
 		current := objects.Member.GetMap()
@@ -42,15 +42,18 @@ func NewAuthenticator(objects *object.Service, issuer *pki.KeyIssuer) *Authentic
 
 func findIssuedAccount(current *cluster.Map, issuer *pki.KeyIssuer, id string, expiry time.Time) (*clusterpb.User, string, error) {
 	if time.Now().After(expiry) {
-		return nil, "", Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %.256q expired at %s", id, expiry.UTC().Format(time.RFC3339))
+		return nil, "", Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %.256q expired at %s", id,
+			expiry.UTC().Format(time.RFC3339))
 	}
 	secret, err := issuer.DeriveSecret(id)
 	return current.GetFirstAdministrator(), secret, err
 }
 
-// NewRecoveryAuthenticator is for a gateway that cannot read the current map. It refuses the keys for which checkKey fails.
-// Otherwise it accepts those of ordinary, and initial unless that is nil.
-func NewRecoveryAuthenticator(ordinary *Authenticator, initial *cluster.Credentials, checkKey func(id string) error) *Authenticator {
+// NewRecoveryAuthenticator is for a gateway that cannot read the current map. It refuses the keys for which checkKey
+// fails. Otherwise it accepts those of ordinary, and initial unless that is nil.
+func NewRecoveryAuthenticator(ordinary *Authenticator, initial *cluster.Credentials,
+	checkKey func(id string) error,
+) *Authenticator {
 	findAccount := func(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {
 		if err := checkKey(accessKeyID); err != nil {
 			return nil, "", err

@@ -1,8 +1,9 @@
 package recovery
 
-// Repair and rebalancing move the copies of a retained blob like any other, so a restored record may name none that still exists.
-// The nodes keep the moved copies, because the restored shard does not know them. The check finds one by its label and checksum,
-// and links a new copy of it. It never links the kept copy itself, whose write ID the shard may have declared unreferenceable.
+// Repair and rebalancing move the copies of a retained blob like any other, so a restored record may name none that
+// still exists. The nodes keep the moved copies, because the restored shard does not know them. The check finds one
+// by its label and checksum, and links a new copy of it. It never links the kept copy itself, whose write ID the
+// shard may have declared unreferenceable.
 
 import (
 	"context"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -42,26 +44,33 @@ type shardChecker struct {
 }
 
 func (c *shardChecker) checkIfDue(ctx context.Context, state *metadatapb.RecoveryState) error {
-	if state.Check == nil || state.Check.IsScanned && state.Check.Number == c.checkedNumber && time.Now().Before(c.dueTime) {
+	if state.Check == nil || state.Check.Number == c.checkedNumber && time.Now().Before(c.dueTime) {
 		return nil
 	}
 	startTime, result := time.Now(), &metadatapb.RestoreCheck{Number: state.Check.Number, IsScanned: true}
 	if err := c.checkRecords(ctx, result); err != nil {
 		return err
 	}
-	c.checkedNumber, c.dueTime = result.Number, time.Now().Add(checkIdleRatio*time.Since(startTime))
-	if state.Check.IsScanned && result.UnreadableCount == state.Check.UnreadableCount && result.UnderreplicatedCount == state.Check.UnderreplicatedCount {
-		return nil
+	if !proto.Equal(result, state.Check) {
+		ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+		defer cancel()
+		change := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_RecordCheck{RecordCheck: result}}
+		if err := c.objects.Metadata.ChangeRecovery(ctx, c.shardID, change); err != nil {
+			return err
+		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
-	defer cancel()
-	change := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_RecordCheck{RecordCheck: result}}
-	return c.objects.Metadata.ChangeRecovery(ctx, c.shardID, change)
+	idleDuration := time.Since(startTime)
+	if result.IsScanned {
+		idleDuration *= checkIdleRatio
+	}
+	c.checkedNumber, c.dueTime = result.Number, time.Now().Add(idleDuration)
+	return nil
 }
 
 // isListed reports whether a user can read record's blob.
 func isListed(record *metadatapb.BlobRecord) bool {
-	return record.Kind != metadatapb.OwnerKind_OWNER_KIND_BACKUP && record.Kind != metadatapb.OwnerKind_OWNER_KIND_RETAINED_VERSION
+	return record.Kind != metadatapb.OwnerKind_OWNER_KIND_BACKUP &&
+		record.Kind != metadatapb.OwnerKind_OWNER_KIND_RETAINED_VERSION
 }
 
 func isInEveryDataSite(clusterMap *cluster.Map, stored *blobpb.Blob) bool {
@@ -106,8 +115,11 @@ func (c *shardChecker) checkRecords(ctx context.Context, result *metadatapb.Rest
 	return c.relinkRecords(ctx, unreadable, result)
 }
 
-// relinkRecords counts the records for which no live node has a moved copy. One that has such a copy, and could not link it, leaves the check unfinished.
-func (c *shardChecker) relinkRecords(ctx context.Context, records []*metadatapb.BlobRecord, result *metadatapb.RestoreCheck) error {
+// relinkRecords counts the records for which no live node has a moved copy. One that has such a copy, and could not
+// link it, leaves the check unfinished.
+func (c *shardChecker) relinkRecords(ctx context.Context, records []*metadatapb.BlobRecord,
+	result *metadatapb.RestoreCheck,
+) error {
 	moved, err := c.findMovedCopies(ctx, records)
 	if err != nil {
 		return err
@@ -132,8 +144,7 @@ func (c *shardChecker) relinkRecords(ctx context.Context, records []*metadatapb.
 		if !blob.IsDamage(failure) {
 			result.IsScanned = false
 			c.logger.Debug("a moved copy was not linked", "shard", c.shardID, "key", records[index].Key, "error", failure)
-		}
-		if isListed(records[index]) {
+		} else if isListed(records[index]) {
 			result.UnreadableCount++
 		}
 	}
@@ -143,7 +154,9 @@ func (c *shardChecker) relinkRecords(ctx context.Context, records []*metadatapb.
 var errNoMovedCopy = rpc.Errorf(rpc.Absent, "no live node has a moved copy")
 
 // findMovedCopies matches a copy of format version 1, which has no label, by its size and checksum alone.
-func (c *shardChecker) findMovedCopies(ctx context.Context, records []*metadatapb.BlobRecord) (map[*metadatapb.BlobRecord][]*blobpb.Copy, error) {
+func (c *shardChecker) findMovedCopies(ctx context.Context,
+	records []*metadatapb.BlobRecord,
+) (map[*metadatapb.BlobRecord][]*blobpb.Copy, error) {
 	type content struct {
 		size     int64
 		checksum uint64
@@ -167,14 +180,17 @@ func (c *shardChecker) findMovedCopies(ctx context.Context, records []*metadatap
 	listings, ctx := errgroup.WithContext(ctx)
 	listings.SetLimit(maxConcurrentListings)
 	for _, node := range c.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE) {
-		if id := rpc.NodeID(node.Id); node.State != clusterpb.NodeState_NODE_STATE_REMOVED && c.objects.Member.IsStoreLive(id) {
+		if id := rpc.NodeID(node.Id); node.State != clusterpb.NodeState_NODE_STATE_REMOVED &&
+			c.objects.Member.IsStoreLive(id) {
 			listings.Go(func() error { return c.visitKeptCopies(ctx, id, addCopy) })
 		}
 	}
 	return moved, listings.Wait()
 }
 
-func (c *shardChecker) visitKeptCopies(ctx context.Context, node rpc.NodeID, visit func(*blobpb.Blob, *blobpb.Label)) error {
+func (c *shardChecker) visitKeptCopies(ctx context.Context, node rpc.NodeID,
+	visit func(*blobpb.Blob, *blobpb.Label),
+) error {
 	for after := (&blobpb.WriteID{Shard: c.shardID}); after != nil && after.Shard == c.shardID; {
 		ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 		page, err := maintenance.ListKeptMethod.Call(ctx, c.objects.Member.GetTransport(), node, after)
@@ -190,25 +206,27 @@ func (c *shardChecker) visitKeptCopies(ctx context.Context, node rpc.NodeID, vis
 }
 
 // relinkBlob makes one copy, if possible on a node of sources. Repair then makes the others from it.
-func (c *shardChecker) relinkBlob(ctx context.Context, stored *blobpb.Blob, sources []*blobpb.Copy) (err error) {
+func (c *shardChecker) relinkBlob(ctx context.Context, stored *blobpb.Blob, sources []*blobpb.Copy) error {
 	clusterMap := c.objects.Member.GetMap()
 	var targets []rpc.NodeID
 	for _, source := range sources {
 		targets = append(targets, rpc.NodeID(source.Node))
 	}
-	others, err := c.objects.Member.ChooseNodes(cluster.PlacementRequest{Size: stored.Size, CopiesPerSite: 1})
+	// Without other nodes, those of sources may still have space.
+	others, _ := c.objects.Member.ChooseNodes(cluster.PlacementRequest{Size: stored.Size, CopiesPerSite: 1})
 	for _, target := range append(targets, others...) {
 		if !clusterMap.AcceptsCopies(target) {
 			continue
 		}
 		replaced := findCopyInSite(clusterMap, stored, clusterMap.GetNode(target).GetSite())
-		if index := slices.IndexFunc(stored.Copies, func(named *blobpb.Copy) bool { return rpc.NodeID(named.Node) == target }); index >= 0 {
+		isOnTarget := func(named *blobpb.Copy) bool { return rpc.NodeID(named.Node) == target }
+		if index := slices.IndexFunc(stored.Copies, isOnTarget); index >= 0 {
 			replaced = stored.Copies[index]
 		}
-		_, err = maintenance.CopyToNode(ctx, c.objects, stored, maintenance.NewCopy{Node: target, Sources: sources, Replaced: replaced})
-		if rpc.GetCode(err) != rpc.NoSpace {
+		added := maintenance.NewCopy{Node: target, Sources: sources, Replaced: replaced}
+		if _, err := maintenance.CopyToNode(ctx, c.objects, stored, added); rpc.GetCode(err) != rpc.NoSpace {
 			return err
 		}
 	}
-	return rpc.Errorf(rpc.NoSpace, "no node takes a copy of %d bytes: %v", stored.Size, err)
+	return rpc.Errorf(rpc.NoSpace, "no node takes a copy of %d bytes", stored.Size)
 }

@@ -33,7 +33,8 @@ func chooseRestoreSource(v topology.View, group consensus.GroupID) (source topol
 	for _, replica := range replicas {
 		highestTerm = max(highestTerm, replica.Term, replica.MarkTerm)
 	}
-	if replicas = slices.DeleteFunc(replicas, func(replica topology.Replica) bool { return replica.Failure != "" || replica.NeedsSnapshot }); len(replicas) == 0 {
+	lacksDatabase := func(replica topology.Replica) bool { return replica.Failure != "" || replica.NeedsSnapshot }
+	if replicas = slices.DeleteFunc(replicas, lacksDatabase); len(replicas) == 0 {
 		return source, 0, rpc.Errorf(rpc.NotReady, "no replica of %s with a database answers", topology.FormatGroup(group))
 	}
 	return slices.MaxFunc(replicas, func(a, b topology.Replica) int {
@@ -41,14 +42,16 @@ func chooseRestoreSource(v topology.View, group consensus.GroupID) (source topol
 	}), highestTerm, nil
 }
 
-// IsControlGroupLost reports whether the current cluster map has been lost from every replica, and with it the current keys.
+// IsControlGroupLost reports whether the current cluster map has been lost from every replica, and with it the
+// current keys.
 func (s *Service) IsControlGroupLost(ctx context.Context) bool {
 	v := topology.ReadView(ctx, s.member, s.member.GetTopology(), nil)
 	_, isLost := v.DescribeStop(cluster.ControlGroup)
 	return isLost && len(v.ListSilentHosts(cluster.ControlGroup)) == 0
 }
 
-// RestoreMetadata continues each group that has lost entries from the state that it has, in a new epoch. It deletes no copy.
+// RestoreMetadata continues each group that has lost entries from the state that it has, in a new epoch. It deletes
+// no copy.
 func (s *Service) RestoreMetadata(ctx context.Context, request *api.ChangeRequest) (*api.ChangePlan, error) {
 	r := s.planRestore(ctx, request, nil)
 	return topology.FinishPlan(r.plan, request, func() error { return s.restoreGroups(ctx, r, nil) })
@@ -62,20 +65,28 @@ func (s *Service) RestoreBackup(ctx context.Context, request *api.RestoreRequest
 		return nil, err
 	}
 	if backup.ClusterID != clusterMap.GetClusterID() {
-		return nil, rpc.Errorf(rpc.Invalid, "the backup is of cluster %q, and this is cluster %q", backup.ClusterID, clusterMap.GetClusterID())
+		return nil, rpc.Errorf(rpc.Invalid, "the backup is of cluster %q, and this is cluster %q", backup.ClusterID,
+			clusterMap.GetClusterID())
 	}
-	if !slices.EqualFunc(backup.Groups, clusterMap.ListGroups(), func(saved api.BackupGroup, group consensus.GroupID) bool { return saved.Group == uint32(group) }) {
-		return nil, rpc.Errorf(rpc.Invalid, "the backup has %d groups, expected groups 0 to %d in order", len(backup.Groups), clusterMap.GetShardCount())
+	if !slices.EqualFunc(backup.Groups, clusterMap.ListGroups(),
+		func(saved api.BackupGroup, group consensus.GroupID) bool { return saved.Group == uint32(group) }) {
+		return nil, rpc.Errorf(rpc.Invalid, "the backup has %d groups, expected groups 0 to %d in order", len(backup.Groups),
+			clusterMap.GetShardCount())
 	}
 	r := s.planRestore(ctx, &request.Change, backup)
 	_, err = topology.FinishPlan(r.plan, &request.Change, func() error {
-		if !slices.EqualFunc(r.uploads, request.Uploads, func(planned, sent api.BackupGroup) bool { return planned.Group == sent.Group }) {
-			return rpc.Errorf(rpc.Conflict, "the groups that need the backup have changed since the plan was made; repeat the restore")
+		if !slices.EqualFunc(r.uploads, request.Uploads,
+			func(planned, sent api.BackupGroup) bool { return planned.Group == sent.Group }) {
+			return rpc.Errorf(rpc.Conflict,
+				"the groups that need the backup have changed since the plan was made; repeat the restore")
 		}
 		// A failed installation would leave the other groups restored.
 		for _, upload := range request.Uploads {
-			if replica := r.Reports[rpc.ComputeNodeID(upload.Node)].FindReplica(upload.Group); replica == nil || replica.Failure != "" {
-				return rpc.Errorf(rpc.Conflict, "node %s has received the backup of %s, and no longer runs that replica; repeat the restore", upload.Node, topology.FormatGroup(consensus.GroupID(upload.Group)))
+			replica := r.Reports[rpc.ComputeNodeID(upload.Node)].FindReplica(upload.Group)
+			if replica == nil || replica.Failure != "" {
+				return rpc.Errorf(rpc.Conflict,
+					"node %s has received the backup of %s, and no longer runs that replica; repeat the restore",
+					upload.Node, topology.FormatGroup(consensus.GroupID(upload.Group)))
 			}
 		}
 		r.uploads = request.Uploads
@@ -92,7 +103,8 @@ type restoration struct {
 	uploads []api.BackupGroup
 }
 
-// readSettledView gives replicas that have just started the time to elect a leader, or to learn that they have lost metadata.
+// readSettledView gives replicas that have just started the time to elect a leader, or to learn that they have lost
+// metadata.
 func (s *Service) readSettledView(ctx context.Context) (v topology.View, undecided []string) {
 	for deadline := time.Now().Add(settlingTimeout); ; wait.Pause(ctx, settlingInterval) {
 		v, _ = s.administrator.RefreshView(ctx) // The control group may be among the stopped ones.
@@ -108,7 +120,8 @@ func (s *Service) readSettledView(ctx context.Context) (v topology.View, undecid
 	}
 }
 
-// hasOutdatedTopology reports whether a metadata node knows of a later change, which may have moved replicas to nodes that v lacks.
+// hasOutdatedTopology reports whether a metadata node knows of a later change, which may have moved replicas to nodes
+// that v lacks.
 func hasOutdatedTopology(v topology.View) bool {
 	for _, report := range v.Reports {
 		if report.TopologyVersion > v.GetTopologyVersion() {
@@ -124,7 +137,8 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 	r, plan := &restoration{View: v, uploads: []api.BackupGroup{}}, topology.NewPlan()
 	r.plan = plan
 	if hasOutdatedTopology(v) {
-		topology.AppendFormatted(&plan.Problems, "this gateway does not know the current location of the replicas yet; repeat the restore")
+		topology.AppendFormatted(&plan.Problems,
+			"this gateway does not know the current location of the replicas yet; repeat the restore")
 	}
 	isRollback := backup != nil && request.AcceptDataLoss
 	var silentHosts []string
@@ -141,26 +155,35 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 			upload.StagedWrites = nil
 			upload.Node = v.GetName(chooseUploadTarget(v, group, source.Node))
 			r.uploads = append(r.uploads, upload)
-			topology.AppendFormatted(&plan.Actions, "continue %s from the backup of %s (index %d)", topology.FormatGroup(group), backup.Time.Format(time.RFC3339), upload.Index)
+			topology.AppendFormatted(&plan.Actions, "continue %s from the backup of %s (index %d)", topology.FormatGroup(group),
+				backup.Time.Format(time.RFC3339), upload.Index)
 		case source.LastIndex <= topology.EmptyLogIndex:
 			topology.AppendFormatted(&plan.Actions, "continue %s empty", topology.FormatGroup(group))
 		default:
-			topology.AppendFormatted(&plan.Actions, "continue %s from %s (index %d)", topology.FormatGroup(group), v.GetName(source.Node), source.LastIndex)
+			topology.AppendFormatted(&plan.Actions, "continue %s from %s (index %d)", topology.FormatGroup(group),
+				v.GetName(source.Node), source.LastIndex)
 		}
 	}
-	if len(r.uploads) > 0 && r.uploads[0].Group == uint32(cluster.ControlGroup) && s.member.CollectKnownMap(ctx).GetVersion() == 0 {
-		topology.AppendFormatted(&plan.Warnings, "no running gateway has a copy of the cluster map, so keys and grants that were revoked after the backup are listed again, and lifecycle rules are disabled; start a gateway that has kept its data directory")
+	if len(r.uploads) > 0 && r.uploads[0].Group == uint32(cluster.ControlGroup) &&
+		s.member.CollectKnownMap(ctx).GetVersion() == 0 {
+		topology.AppendFormatted(&plan.Warnings,
+			"no running gateway has a copy of the cluster map, so keys and grants that were revoked after the "+
+				"backup are listed again, and lifecycle rules are disabled; start a gateway that has kept its data directory")
 	}
 	if slices.Contains(r.groups, cluster.ControlGroup) {
 		plan.Warnings = append(plan.Warnings, topology.SuspensionWarning)
 	}
 	if len(undecided) > 0 && !isRollback {
-		topology.AppendFormatted(&plan.Warnings, "these groups have no leader and are not known to have lost metadata, so they stay as they are: %s", topology.FormatNames(undecided))
+		topology.AppendFormatted(&plan.Warnings,
+			"these groups have no leader and are not known to have lost metadata, so they stay as they are: %s",
+			topology.FormatNames(undecided))
 	}
 	if len(r.groups) == 0 {
 		topology.AppendFormatted(&plan.Problems, "no Raft group has lost metadata")
 	} else {
-		topology.AppendFormatted(&plan.Warnings, "later writes and deletes are undone; their bytes stay on the storage nodes, for 'mobula admin salvage'. If the current metadata disks still exist, start the nodes on them instead")
+		topology.AppendFormatted(&plan.Warnings,
+			"later writes and deletes are undone; their bytes stay on the storage nodes, for 'mobula admin salvage'. "+
+				"If the current metadata disks still exist, start the nodes on them instead")
 		topology.AppendFormatted(&plan.Warnings, "all running jobs end, and no earlier job can be retried")
 	}
 	if slices.Sort(silentHosts); len(silentHosts) > 0 {
@@ -168,19 +191,23 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 		if request.Force {
 			findings = &plan.Warnings
 		}
-		topology.AppendFormatted(findings, "the replicas on %s do not answer and may be intact; start them, or force the restore if their disks are lost", strings.Join(slices.Compact(silentHosts), ", "))
+		topology.AppendFormatted(findings,
+			"the replicas on %s do not answer and may be intact; start them, or force the restore if their disks are lost",
+			strings.Join(slices.Compact(silentHosts), ", "))
 	}
 	return r
 }
 
-// isBehindBackup compares indexes within an epoch, because a group that was rolled back may have elected higher terms since.
+// isBehindBackup compares indexes within an epoch, because a group that was rolled back may have elected higher terms
+// since.
 func isBehindBackup(replica topology.Replica, saved api.BackupGroup) bool {
 	generation, _ := consensus.SplitTerm(replica.LastTerm)
 	savedGeneration, _ := consensus.SplitTerm(saved.Term)
 	return cmp.Or(cmp.Compare(generation, savedGeneration), cmp.Compare(replica.LastIndex, saved.Index)) < 0
 }
 
-// chooseUploadTarget spreads the groups over the running replicas of the data sites. It avoids those that a move is about to delete.
+// chooseUploadTarget spreads the groups over the running replicas of the data sites. It avoids those that a move is
+// about to delete.
 func chooseUploadTarget(v topology.View, group consensus.GroupID, fallback rpc.NodeID) rpc.NodeID {
 	replicas := slices.DeleteFunc(v.ListReplicas(group), func(replica topology.Replica) bool {
 		return replica.Failure != "" || !slices.Contains(v.GetDataSites(), v.GetNode(replica.Node).GetSite())
@@ -189,7 +216,8 @@ func chooseUploadTarget(v topology.View, group consensus.GroupID, fallback rpc.N
 		return fallback
 	}
 	isLeaving := func(replica topology.Replica) bool {
-		return !slices.Contains(v.GetReplicas(group), replica.Node) || v.GetNode(replica.Node).GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE
+		return !slices.Contains(v.GetReplicas(group), replica.Node) ||
+			v.GetNode(replica.Node).GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE
 	}
 	if remaining := slices.DeleteFunc(slices.Clone(replicas), isLeaving); len(remaining) > 0 {
 		replicas = remaining
@@ -198,7 +226,9 @@ func chooseUploadTarget(v topology.View, group consensus.GroupID, fallback rpc.N
 }
 
 // buildInstallRequest takes a backup whose ID is valid. A shard's amendment is the argument of shard.PrepareBackup.
-func buildInstallRequest(backup *api.Backup, group consensus.GroupID, mapAmendment *clusterpb.BackupAmendment) (*consensuspb.InstallRequest, error) {
+func buildInstallRequest(backup *api.Backup, group consensus.GroupID,
+	mapAmendment *clusterpb.BackupAmendment,
+) (*consensuspb.InstallRequest, error) {
 	id, err := parseBackupID(backup.ID)
 	request := &consensuspb.InstallRequest{Group: uint32(group), BackupId: id}
 	if err != nil {
@@ -216,7 +246,8 @@ func buildInstallRequest(backup *api.Backup, group consensus.GroupID, mapAmendme
 	return request, err
 }
 
-// endJobsOfOtherShards does to the shards that stay what a restore does to the others. It precedes the restore, so that it ends no later job.
+// endJobsOfOtherShards does to the shards that stay what a restore does to the others. It precedes the restore, so
+// that it ends no later job.
 func (s *Service) endJobsOfOtherShards(ctx context.Context, r *restoration) {
 	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
@@ -285,7 +316,8 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 				return err
 			}
 			request.HighestTerm = highestTerm
-			_, err = consensus.InstallBackupMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node), request)
+			_, err = consensus.InstallBackupMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node),
+				request)
 			return err
 		})
 	}
@@ -300,11 +332,14 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 		return err
 	}
 	if clusterMap, err = s.administrator.RestartSiteJoin(ctx, clusterMap); err != nil {
-		topology.AppendFormatted(&r.plan.Warnings, "site %q may lack copies until 'mobula admin fsck' is clean: %v", clusterMap.GetLastJoiningSite(), err)
+		topology.AppendFormatted(&r.plan.Warnings, "site %q may lack copies until 'mobula admin fsck' is clean: %v",
+			clusterMap.GetLastJoiningSite(), err)
 	}
-	// A restored shard has lost the later fences. The controller repeats them, and an error would make the client repeat the restore.
+	// A restored shard has lost the later fences. The controller repeats them, and an error would make the client repeat
+	// the restore.
 	if err := topology.FenceShards(ctx, s.objects.Metadata, clusterMap); err != nil {
-		topology.AppendFormatted(&r.plan.Warnings, "writes resume once the restored groups have been copied to their other replicas: %v", err)
+		topology.AppendFormatted(&r.plan.Warnings,
+			"writes resume once the restored groups have been copied to their other replicas: %v", err)
 	}
 	r.plan.StoppedGroups = s.listStoppedGroups(ctx, r.groups)
 	return nil
@@ -317,7 +352,8 @@ func (s *Service) listStoppedGroups(ctx context.Context, restored []consensus.Gr
 	}
 	v, _ := s.readSettledView(ctx)
 	for _, group := range v.ListGroups() {
-		if status := v.DescribeGroup(group); !slices.Contains(restored, group) && (status.MetadataLost || status.Leader == "") {
+		if status := v.DescribeGroup(group); !slices.Contains(restored, group) &&
+			(status.MetadataLost || status.Leader == "") {
 			names = append(names, status.Name)
 		}
 	}
@@ -338,7 +374,8 @@ func (s *Service) waitForNewEpochs(ctx context.Context, previous topology.View, 
 			return nil
 		}
 		if wait.Sleep(ctx, settlingInterval) != nil {
-			return rpc.Errorf(rpc.NotReady, "the restored %s has no leader yet; see 'mobula admin status'", topology.FormatGroup(groups[index]))
+			return rpc.Errorf(rpc.NotReady, "the restored %s has no leader yet; see 'mobula admin status'",
+				topology.FormatGroup(groups[index]))
 		}
 	}
 }

@@ -26,13 +26,16 @@ const (
 	decisionPollInterval = 50 * time.Millisecond
 )
 
-// BeginBackup starts the retention, and then takes a snapshot of every group. A nil maxRetainedBytes selects the default.
+// BeginBackup starts the retention, and then takes a snapshot of every group. A nil maxRetainedBytes selects the
+// default.
 func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*api.Backup, error) {
 	states, err := readStates(ctx, s.objects.Metadata)
 	if err != nil {
 		return nil, err
 	}
-	retention := &metadatapb.Backup{Id: rand.Uint64() | 1, UnixMs: time.Now().UnixMilli(), LimitBytes: s.computeDefaultLimit()}
+	retention := &metadatapb.Backup{
+		Id: rand.Uint64() | 1, UnixMs: time.Now().UnixMilli(), LimitBytes: s.computeDefaultLimit(),
+	}
 	if maxRetainedBytes != nil {
 		retention.LimitBytes = *maxRetainedBytes
 	}
@@ -80,7 +83,9 @@ func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadata
 	backup.MaxRetainedBytes = retention.LimitBytes
 	return backup, forEachShard(ctx, records, func(ctx context.Context, shardID uint32) error {
 		group := &backup.Groups[cluster.GetShardGroup(shardID)]
-		index := &metadatapb.RecoveryChange_SetBackupIndex{SetBackupIndex: &metadatapb.Backup{Id: retention.Id, Index: group.Index}}
+		index := &metadatapb.RecoveryChange_SetBackupIndex{
+			SetBackupIndex: &metadatapb.Backup{Id: retention.Id, Index: group.Index},
+		}
 		err := records.ChangeRecovery(ctx, shardID, &metadatapb.RecoveryChange{Operation: index})
 		if err == nil {
 			group.StagedWrites, err = s.waitForStagedWrites(ctx, shardID, retention.Id)
@@ -89,7 +94,8 @@ func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadata
 	})
 }
 
-// waitForStagedWrites returns an encoded Backup with those staged writes of a snapshot that a restore must not finalize.
+// waitForStagedWrites returns an encoded Backup with those staged writes of a snapshot that a restore must not
+// finalize.
 func (s *Service) waitForStagedWrites(ctx context.Context, shardID uint32, id uint64) ([]byte, error) {
 	for deadline := time.Now().Add(decisionTimeout); ; wait.Pause(ctx, decisionPollInterval) {
 		state, err := s.objects.Metadata.GetRecoveryState(ctx, shardID)

@@ -48,7 +48,8 @@ func (s *Service) openSalvageBucket(ctx context.Context, name string, userID uin
 		}
 	}
 	if err == nil && !s.member.GetMap().GetUser(bucket.OwnerId).GetAdministrator() {
-		return nil, rpc.Errorf(rpc.Invalid, "bucket %s does not belong to an administrator, and its owner could read every salvaged object", name)
+		return nil, rpc.Errorf(rpc.Invalid,
+			"bucket %s does not belong to an administrator, and its owner could read every salvaged object", name)
 	}
 	return bucket, err
 }
@@ -56,7 +57,8 @@ func (s *Service) openSalvageBucket(ctx context.Context, name string, userID uin
 // SalvagePage salvages one page of a node's kept copies. It creates an absent bucket for the administrator with userID.
 func (s *Service) SalvagePage(ctx context.Context, userID uint64, request *api.SalvageRequest) (*api.SalvageReport, error) {
 	after := &blobpb.WriteID{}
-	if _, err := fmt.Sscanf(request.Cursor, salvageCursorFormat, &after.Shard, &after.Writer, &after.Sequence); err != nil && request.Cursor != "" {
+	if _, err := fmt.Sscanf(request.Cursor, salvageCursorFormat, &after.Shard, &after.Writer,
+		&after.Sequence); err != nil && request.Cursor != "" {
 		return nil, rpc.Errorf(rpc.Invalid, "cursor is %q, expected the field next of a report", request.Cursor)
 	}
 	page, err := maintenance.ListKeptMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(request.Node), after)
@@ -99,9 +101,12 @@ func (s *Service) SalvagePage(ctx context.Context, userID uint64, request *api.S
 }
 
 // findContent returns the current version of key if it has the size and checksum of content, and otherwise nil.
-func findContent(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, content *blobpb.Blob) (*metadatapb.Object, error) {
+func findContent(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string,
+	content *blobpb.Blob,
+) (*metadatapb.Object, error) {
 	current, err := objects.GetObject(ctx, bucket, key)
-	if errors.Is(err, metadata.ErrNoSuchKey) || err == nil && (current.Blob.GetSize() != content.Size || current.Blob.GetChecksum() != content.Checksum) {
+	if errors.Is(err, metadata.ErrNoSuchKey) ||
+		err == nil && (current.Blob.GetSize() != content.Size || current.Blob.GetChecksum() != content.Checksum) {
 		return nil, nil
 	}
 	return current, err
@@ -128,7 +133,9 @@ func formatSalvageKey(target *clusterpb.Bucket, kept *blobpb.Blob, label *blobpb
 
 // SalvageBlob stores the verified bytes of a kept blob in target, unless they are there already or readable under their
 // own key. It changes the content of no key, and skips a job's intermediate data.
-func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb.Bucket, kept *blobpb.Blob, label *blobpb.Label) (isNew bool, err error) {
+func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb.Bucket, kept *blobpb.Blob,
+	label *blobpb.Label,
+) (isNew bool, err error) {
 	if label.Version != nil && label.Bucket == "" {
 		return false, nil
 	}
@@ -150,9 +157,12 @@ func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb
 	return isNew, nil
 }
 
-func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string, attributes *metadatapb.Attributes, kept *blobpb.Blob) (isNew bool, err error) {
+func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterpb.Bucket, key string,
+	attributes *metadatapb.Attributes, kept *blobpb.Blob,
+) (isNew bool, err error) {
 	condition := &metadatapb.Condition{MustNotExist: true}
-	if current, err := findContent(ctx, objects, bucket, key, kept); err != nil || current != nil && len(objects.ListConfirmedCopies(ctx, bucket, current)) > 0 {
+	if current, err := findContent(ctx, objects, bucket, key, kept); err != nil ||
+		current != nil && len(objects.ListConfirmedCopies(ctx, bucket, current)) > 0 {
 		return false, err
 	} else if current != nil {
 		// A restore has brought back the record of an earlier salvage, whose copies have moved or been deleted.
@@ -172,7 +182,8 @@ func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterp
 	}
 	_, err = writer.CommitObject(attributes, condition)
 	if errors.Is(err, metadata.ErrPreconditionFailed) {
-		if current, _ := findContent(ctx, objects, bucket, key, kept); current != nil { // After an error, the first one stands.
+		if current, _ := findContent(ctx, objects, bucket, key,
+			kept); current != nil { // After an error, the first one stands.
 			return false, nil
 		}
 	}

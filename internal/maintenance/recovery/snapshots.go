@@ -47,7 +47,9 @@ func (s *Service) tryTakeSnapshots(ctx context.Context, id uint64, pause time.Du
 		if leader == nil {
 			return nil, rpc.Errorf(rpc.NoMajority, "this gateway reaches no leader of %s", topology.FormatGroup(group))
 		}
-		backup.Groups = append(backup.Groups, api.BackupGroup{Group: uint32(group), Node: v.GetName(rpc.NodeID(leader.Leader))})
+		backup.Groups = append(backup.Groups, api.BackupGroup{
+			Group: uint32(group), Node: v.GetName(rpc.NodeID(leader.Leader)),
+		})
 	}
 	runRound := func(step func(context.Context, *api.BackupGroup, *consensuspb.BackupRequest) error) error {
 		ctx, cancel := context.WithTimeout(ctx, pause+topology.QuorumTimeout)
@@ -56,7 +58,9 @@ func (s *Service) tryTakeSnapshots(ctx context.Context, id uint64, pause time.Du
 		for index := range backup.Groups {
 			group := &backup.Groups[index]
 			calls.Go(func() error {
-				return step(ctx, group, &consensuspb.BackupRequest{Group: group.Group, BackupId: id, PauseMs: uint32(pause.Milliseconds())})
+				return step(ctx, group, &consensuspb.BackupRequest{
+					Group: group.Group, BackupId: id, PauseMs: uint32(pause.Milliseconds()),
+				})
 			})
 		}
 		return calls.Wait()
@@ -91,7 +95,9 @@ func parseBackupID(text string) (uint64, error) {
 }
 
 // ReadBackupChunk returns the chunk of a group's snapshot that begins at start.
-func (s *Service) ReadBackupChunk(ctx context.Context, backupID string, group uint32, node, start string) (*api.BackupChunk, error) {
+func (s *Service) ReadBackupChunk(ctx context.Context, backupID string, group uint32, node,
+	start string,
+) (*api.BackupChunk, error) {
 	id, err := parseBackupID(backupID)
 	if err != nil {
 		return nil, err
@@ -100,7 +106,8 @@ func (s *Service) ReadBackupChunk(ctx context.Context, backupID string, group ui
 	if err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "parameter start is %q, expected the field next of a chunk", start)
 	}
-	chunk, err := consensus.ReadBackupMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(node), &consensuspb.BackupRequest{Group: group, BackupId: id, StartKey: startKey})
+	chunk, err := consensus.ReadBackupMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(node),
+		&consensuspb.BackupRequest{Group: group, BackupId: id, StartKey: startKey})
 	if err != nil {
 		return nil, err
 	}
@@ -113,7 +120,9 @@ func (s *Service) WriteRestoreChunk(ctx context.Context, backupID string, group 
 	if err != nil {
 		return err
 	}
-	request := &consensuspb.RestoreChunk{Group: group, BackupId: id, Number: chunk.Number, Data: chunk.Data, Last: chunk.Last}
+	request := &consensuspb.RestoreChunk{
+		Group: group, BackupId: id, Number: chunk.Number, Data: chunk.Data, Last: chunk.Last,
+	}
 	_, err = consensus.RestoreChunkMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(chunk.Node), request)
 	return err
 }

@@ -65,7 +65,8 @@ func (s *Service) readStatus(ctx context.Context) (*api.RecoveryStatus, error) {
 	}
 	clusterMap := s.member.GetMap()
 	status := &api.RecoveryStatus{
-		Backups: []api.BackupStatus{}, SalvagePending: clusterMap.IsSalvagePending(), SuspendedKeyCount: len(clusterMap.ListSuspendedKeys()),
+		Backups: []api.BackupStatus{}, SalvagePending: clusterMap.IsSalvagePending(),
+		SuspendedKeyCount: len(clusterMap.ListSuspendedKeys()),
 	}
 	for _, total := range sumBackups(states) {
 		status.Backups = append(status.Backups, api.BackupStatus{
@@ -84,7 +85,8 @@ func (s *Service) readStatus(ctx context.Context) (*api.RecoveryStatus, error) {
 // GetClusterStatus adds the backups and the check of a restore to the status of the topology.
 func (s *Service) GetClusterStatus(ctx context.Context) *api.ClusterStatus {
 	status := s.administrator.GetStatus(ctx)
-	if slices.ContainsFunc(status.Groups, func(group api.GroupStatus) bool { return group.Leader == "" || group.MetadataLost }) {
+	if slices.ContainsFunc(status.Groups,
+		func(group api.GroupStatus) bool { return group.Leader == "" || group.MetadataLost }) {
 		return status
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
@@ -99,13 +101,15 @@ func (s *Service) GetClusterStatus(ctx context.Context) *api.ClusterStatus {
 		status.TwoSiteDurability = false
 	}
 	if recovery.UnreadableCount > 0 {
-		problem := fmt.Sprintf("%d restored objects have no intact copy on a live node, and 'mobula admin fsck' lists them", recovery.UnreadableCount)
+		problem := fmt.Sprintf("%d restored objects have no intact copy on a live node, and 'mobula admin fsck' lists them",
+			recovery.UnreadableCount)
 		status.Health, status.Problems = api.HealthUnavailable, slices.Insert(status.Problems, 0, problem)
 	}
 	if recovery.Checking {
 		addDegradation(status, "the restored records are being checked")
 	} else if recovery.UnderreplicatedCount > 0 {
-		addDegradation(status, fmt.Sprintf("%d restored objects are not in every data site yet", recovery.UnderreplicatedCount))
+		addDegradation(status, fmt.Sprintf("%d restored objects are not in every data site yet",
+			recovery.UnderreplicatedCount))
 	}
 	for _, backup := range recovery.Backups {
 		if backup.State == api.BackupOverLimit {

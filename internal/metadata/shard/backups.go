@@ -1,7 +1,8 @@
 package shard
 
-// A backup retains every blob that its snapshot may list. The entry that would unlink such a blob moves it to tableBackupBlob, where
-// repair treats it like any other. A blob that was written after every snapshot costs a comparison for each backup, and no row.
+// A backup retains every blob that its snapshot may list. The entry that would unlink such a blob moves it to
+// tableBackupBlob, where repair treats it like any other. A blob that was written after every snapshot costs a
+// comparison for each backup, and no row.
 //
 // The retention begins before the snapshot is taken, and then learns its index. A row's key has the number of the
 // latest backup, so the rows that no backup can list are those below the number of the earliest one.
@@ -19,7 +20,8 @@ import (
 const (
 	// MaxBackupCount bounds the backups of a shard. A further one ends the earliest that is not finished.
 	MaxBackupCount = 8
-	// A finished backup also replaces an unfinished one that began maxBackupDuration before it. That one then fails to finish.
+	// A finished backup also replaces an unfinished one that began maxBackupDuration before it. That one then fails to
+	// finish.
 	maxBackupDuration = 6 * time.Hour
 	// maxAbortedWriteCount bounds Backup.AbortedWrites. A backup with more is released, so that it fails to finish.
 	maxAbortedWriteCount = maxPendingCount
@@ -58,7 +60,8 @@ func (m *Machine) changeRecovery(change *metadatapb.RecoveryChange) *metadatapb.
 		}
 		backup.IsFinished, backup.AbortedWrites = true, nil
 		m.releaseBackups(func(other *metadatapb.Backup) bool {
-			return other.Rank < backup.Rank && (other.IsFinished || backup.UnixMs-other.UnixMs > maxBackupDuration.Milliseconds())
+			return other.Rank < backup.Rank &&
+				(other.IsFinished || backup.UnixMs-other.UnixMs > maxBackupDuration.Milliseconds())
 		})
 	case *metadatapb.RecoveryChange_ReleaseBackup:
 		m.releaseBackups(func(backup *metadatapb.Backup) bool { return backup.Id == operation.ReleaseBackup })
@@ -109,7 +112,9 @@ func getWriteIndex(version *metadatapb.Object) uint64 {
 
 // isListed reports whether some backup may list what the entry at writeIndex has written, and what is still linked.
 func (m *Machine) isListed(writeIndex uint64) bool {
-	return slices.ContainsFunc(m.getRecovery(false).Backups, func(backup *metadatapb.Backup) bool { return mayList(backup, writeIndex) })
+	return slices.ContainsFunc(m.getRecovery(false).Backups, func(backup *metadatapb.Backup) bool {
+		return mayList(backup, writeIndex)
+	})
 }
 
 // unlinkBlob queues the deletion of record's copies, or retains them. writeIndex is that of the entry that linked them.

@@ -54,7 +54,9 @@ func (f *backupFixture) changeRecovery(change *metadatapb.RecoveryChange) {
 func (f *backupFixture) beginBackup(id uint64) {
 	backup := &metadatapb.Backup{Id: id, Rank: id, Index: f.index + 1}
 	f.changeRecovery(&metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_BeginBackup{BeginBackup: backup}})
-	f.changeRecovery(&metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_SetBackupIndex{SetBackupIndex: backup}})
+	f.changeRecovery(&metadatapb.RecoveryChange{
+		Operation: &metadatapb.RecoveryChange_SetBackupIndex{SetBackupIndex: backup},
+	})
 }
 
 func (f *backupFixture) finishBackup(id uint64) {
@@ -65,7 +67,8 @@ func (f *backupFixture) scanTable(table metadatapb.Table) []*metadatapb.Answer {
 	return f.runQuery(&metadatapb.Query{Limit: 2, Operation: &metadatapb.Query_ScanTable{ScanTable: table}})
 }
 
-// listLinkedBlobs follows the leader's cleanup. It returns the sequences of the blobs, and compares them with the copy index.
+// listLinkedBlobs follows the leader's cleanup. It returns the sequences of the blobs, and compares them with the
+// copy index.
 func (f *backupFixture) listLinkedBlobs() (sequences []uint64) {
 	f.runCleanup(f.index)
 	for _, page := range f.scanTable(metadatapb.Table_TABLE_BLOBS) {
@@ -83,9 +86,13 @@ func TestBackupRetainsOnlyWhatItLists(t *testing.T) {
 	f.putObject("deleted")
 	f.putObject("under-prefix")
 	upload := &metadatapb.UploadName{Key: "upload", Id: "1"}
-	f.requireMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_CreateUpload{CreateUpload: &metadatapb.Upload{Key: upload.Key, Id: upload.Id}}})
+	f.requireMutation(&metadatapb.Mutation{
+		Operation: &metadatapb.Mutation_CreateUpload{CreateUpload: &metadatapb.Upload{Key: upload.Key, Id: upload.Id}},
+	})
 	putPart := func() {
-		part := &metadatapb.PutPart{Upload: upload, Part: &metadatapb.Part{Number: 1, Blob: newObject(testWriter, f.index+1, "").Blob}}
+		part := &metadatapb.PutPart{
+			Upload: upload, Part: &metadatapb.Part{Number: 1, Blob: newObject(testWriter, f.index+1, "").Blob},
+		}
 		f.requireMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_PutPart{PutPart: part}})
 	}
 	putPart()
@@ -98,7 +105,9 @@ func TestBackupRetainsOnlyWhatItLists(t *testing.T) {
 		putPart()
 	}
 	f.deleteObject("deleted", "")
-	f.requireMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_DeletePrefix{DeletePrefix: &metadatapb.DeletePrefix{}}})
+	f.requireMutation(&metadatapb.Mutation{
+		Operation: &metadatapb.Mutation_DeletePrefix{DeletePrefix: &metadatapb.DeletePrefix{}},
+	})
 	require.Equal(t, []uint64{1, 2, 3, 5}, f.listLinkedBlobs())
 	backup := f.scanTable(metadatapb.Table_TABLE_RECOVERY)[0].Recovery.Backups[0]
 	require.Equal(t, []int64{4, 40}, []int64{backup.RetainedCount, backup.RetainedBytes})
@@ -147,7 +156,9 @@ func TestReleaseOfABackupTakesBoundedSteps(t *testing.T) {
 	for index := range objectCount {
 		f.deleteObject(fmt.Sprint(index), "")
 	}
-	f.changeRecovery(&metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_EndBackupAtLimit{EndBackupAtLimit: 1}})
+	f.changeRecovery(&metadatapb.RecoveryChange{
+		Operation: &metadatapb.RecoveryChange_EndBackupAtLimit{EndBackupAtLimit: 1},
+	})
 	require.Equal(t, 3, f.runCleanup(f.index))
 	require.Empty(t, f.listLinkedBlobs())
 }

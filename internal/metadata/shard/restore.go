@@ -1,6 +1,7 @@
 package shard
 
-// A restored shard ends its jobs, and drops what only they need: the pins and the intermediate outputs. Their bytes may be gone.
+// A restored shard ends its jobs, and drops what only they need: the pins and the intermediate outputs. Their bytes
+// may be gone.
 
 import (
 	"maps"
@@ -20,8 +21,8 @@ import (
 // restoredRevisionGap raises a job's revision above any that the lost entries have given to a scheduler.
 const restoredRevisionGap = 1 << 32
 
-// JobCanceller requests the end of a job at a restore, and reports whether it has changed job. It must be deterministic.
-// A restore of format version 3 has onlyIfOverwriting.
+// JobCanceller requests the end of a job at a restore, and reports whether it has changed job. It must be
+// deterministic. A restore of format version 3 has onlyIfOverwriting.
 type JobCanceller func(job *metadatapb.Job, onlyIfOverwriting bool) (isChanged bool)
 
 // PrepareBackup restores the rows of a backup in batch, before any replica runs on them.
@@ -62,7 +63,8 @@ func (m *Machine) restoreState(backup *metadatapb.Backup) {
 	m.getRecovery(true).Check = &metadatapb.RestoreCheck{Number: m.allocateNumber()}
 }
 
-// dropWaitingMutations drops those that wait for a hold or a staged write. None was confirmed, and no backup retains their copies.
+// dropWaitingMutations drops those that wait for a hold or a staged write. None was confirmed, and no backup retains
+// their copies.
 func (m *Machine) dropWaitingMutations() {
 	for _, deferred := range m.deferred {
 		m.deleteRow(makeKey(tableDeferred, deferred.number, ""))
@@ -87,8 +89,8 @@ func collectWriteKeys(ids []*blobpb.WriteID) map[WriteKey]bool {
 }
 
 // resolveRestoredWrites decides the staged writes as the shard did during the backup. A probe proves little any more,
-// because the copies may have moved since. So a write that backup does not name is finalized, and repair completes its copies.
-// One that would delete a version, which only format version 2 stages, is left to a resolver.
+// because the copies may have moved since. So a write that backup does not name is finalized, and repair completes
+// its copies. One that would delete a version, which only format version 2 stages, is left to a resolver.
 func (m *Machine) resolveRestoredWrites(backup *metadatapb.Backup) {
 	isAborted, isUndecided := collectWriteKeys(backup.GetAbortedWrites()), collectWriteKeys(backup.GetUndecidedWrites())
 	for _, write := range slices.Clone(m.pending.writes) {
@@ -121,7 +123,8 @@ func (m *Machine) endJobs() {
 
 func (m *Machine) cancelActiveJobs() {
 	var keys [][]byte
-	m.scanPrefix([]byte{tableActiveJob}, func(key, _ []byte) { keys = append(keys, makeNameKey(tableJob, string(key[1:]))) })
+	m.scanPrefix([]byte{tableActiveJob},
+		func(key, _ []byte) { keys = append(keys, makeNameKey(tableJob, string(key[1:]))) })
 	isVersion4 := m.HasVersion(format.Version4)
 	for _, key := range keys {
 		if job := getRow[metadatapb.Job](&m.rowReader, key); job != nil && m.CancelJob(job, !isVersion4) {
@@ -137,7 +140,8 @@ func (m *Machine) cancelActiveJobs() {
 func listIntermediateRanges() [][2][]byte {
 	return [][2][]byte{
 		{makeKey(tableObject, cluster.IntermediateBucketID, ""), makeKey(tableObject, cluster.IntermediateBucketID+1, "")},
-		{makeKey(tableObject, cluster.GetIntermediateBucketID(0), ""), computePrefixEnd(makeKey(tableObject, math.MaxUint64, ""))},
+		{makeKey(tableObject, cluster.GetIntermediateBucketID(0), ""),
+			computePrefixEnd(makeKey(tableObject, math.MaxUint64, ""))},
 	}
 }
 
