@@ -40,7 +40,7 @@ unexplained part was probably the shared machine; the 3 GB file was not run agai
 
 ## Declared formats (K17, N251, N358)
 
-A header reached only the first piece, so the node guessed from the first lines whether there was one, and from the command's text whether it mattered. Nine fixes of these guesses left both wrong answers and false refusals,
+A header reached only the first piece, so the node guessed from the first lines whether there was one, and from the command's text whether it mattered. About ten fixes of these guesses left both wrong answers and false refusals,
 and a newline in a quoted field was always a boundary. Now the user declares the format, its header starts every piece, and the guesses are deleted.
 
 | How to find a CSV boundary from the middle | Objection |

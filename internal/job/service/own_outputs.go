@@ -1,7 +1,8 @@
 package service
 
-// A repeated command must not read what its earlier run wrote. Each plan has a digest of its INPUT arguments for each of
-// its destinations, and keeps them after its removal. An output's provenance leads to that plan. See journal/input-order.md.
+// A repeated command must not read what its earlier run wrote. Each plan has a digest of its INPUT arguments for each
+// of its destinations, and keeps them after its removal. An output's provenance leads to that plan. See
+// journal/input-order.md.
 
 import (
 	"context"
@@ -38,7 +39,9 @@ type destination struct {
 }
 
 func listDestinations(plan *jobpb.Plan, outputBucket *clusterpb.Bucket) []destination {
-	destinations := []destination{{"--output", outputBucket, plan.OutputPrefix}, {"--publish", plan.PublishBucket, plan.PublishPrefix}}
+	destinations := []destination{
+		{"--output", outputBucket, plan.OutputPrefix}, {"--publish", plan.PublishBucket, plan.PublishPrefix},
+	}
 	return slices.DeleteFunc(destinations, func(target destination) bool { return target.bucket == nil })
 }
 
@@ -51,7 +54,8 @@ func computeDigests(arguments []string, destinations []destination) (digests []u
 	argumentSum := hash.Sum(nil)
 	for _, target := range destinations {
 		hash.Reset()
-		hash.Write(fmt.Appendf(binary.BigEndian.AppendUint64(argumentSum, target.bucket.Id), "%s %s", target.flag, target.prefix))
+		encoded := binary.BigEndian.AppendUint64(argumentSum, target.bucket.Id)
+		hash.Write(fmt.Appendf(encoded, "%s %s", target.flag, target.prefix))
 		digests = append(digests, hash.Sum64())
 	}
 	return digests
@@ -77,7 +81,8 @@ func (d destination) mayBeSelectedBy(selector input) bool {
 	return strings.HasPrefix(d.prefix, selector.Key)
 }
 
-// findOutputBucket returns the plan's output bucket. For a dry run without one, it returns the default if that is an input bucket.
+// findOutputBucket returns the plan's output bucket. For a dry run without one, it returns the default if that is an
+// input bucket.
 func findOutputBucket(plan *jobpb.Plan) *clusterpb.Bucket {
 	if plan.OutputBucket != nil {
 		return plan.OutputBucket
@@ -100,7 +105,8 @@ func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, 
 		if !slices.ContainsFunc(resolved.selectors, target.mayBeSelectedBy) {
 			continue
 		}
-		keyByJobID, err := s.objects.Metadata.ListSnapshotWriters(ctx, snapshot, metadatapb.NewBucketRef(target.bucket), target.prefix)
+		bucket := metadatapb.NewBucketRef(target.bucket)
+		keyByJobID, err := s.objects.Metadata.ListSnapshotWriters(ctx, snapshot, bucket, target.prefix)
 		if err != nil {
 			return err
 		}
@@ -115,8 +121,8 @@ func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, 
 				if err != nil || !slices.Contains(listDestinationDigests(writer.Plan), plan.DestinationDigests[index]) {
 					return err
 				}
-				return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote with the same INPUT arguments and the same %s; "+
-					"delete that job's outputs, narrow the inputs, or write to a prefix outside them",
+				return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote with the same INPUT arguments "+
+					"and the same %s; delete that job's outputs, narrow the inputs, or write to a prefix outside them",
 					jobplan.Location{Bucket: target.bucket.Name, Key: keyByJobID[id]}, id, target.flag)
 			})
 		}

@@ -53,11 +53,13 @@ func (s quoteState) advance(data []byte, delimiter byte) quoteState {
 	return s
 }
 
-// State is what the search for a boundary must know about the bytes between the header and an offset: the number of their
-// lines modulo the format's cycle, or a table's quoteState for each delimiter. It is empty directly after the header.
+// State is what the search for a boundary must know about the bytes between the header and an offset: the number of
+// their lines modulo the format's cycle, or a table's quoteState for each delimiter. It is empty directly after the
+// header.
 type State []int64
 
-// Summary is the effect of a chunk on a State: its number of lines, or for each delimiter the quoteState that each one leads to.
+// Summary is the effect of a chunk on a State: its number of lines, or for each delimiter the quoteState that each one
+// leads to.
 type Summary []int64
 
 // NeedsSummaries reports whether a boundary depends on the bytes before the chunk.
@@ -114,8 +116,8 @@ func (l *Layout) ApplySummary(state State, summary Summary) State {
 	return state
 }
 
-// copyToBoundary copies through the first boundary after the reader's offset, at which the state is state.
-// A later offset never has an earlier boundary, so the pieces between the boundaries of consecutive offsets tile the file.
+// copyToBoundary copies through the first boundary after the reader's offset, at which the state is state. A later
+// offset never has an earlier boundary, so the pieces between the boundaries of consecutive offsets tile the file.
 func (l *Layout) copyToBoundary(r *lineReader, state State) {
 	state = l.copyState(state)
 	for isAtRecord := false; !isAtRecord && r.err == nil; {
@@ -157,7 +159,8 @@ func (r *lineReader) peekName() string {
 	return string(bytes.TrimSuffix(bytes.TrimSuffix(name, []byte("/1")), []byte("/2")))
 }
 
-// copyFASTQRecord copies four lines and returns the name in the first. Unless they are blank or end the file, they must be a record.
+// copyFASTQRecord copies four lines and returns the name in the first. Unless they are blank or end the file, they must
+// be a record.
 func (r *lineReader) copyFASTQRecord() (name string) {
 	name = r.peekName()
 	var firstBytes [4]int
@@ -169,7 +172,8 @@ func (r *lineReader) copyFASTQRecord() (name string) {
 	isRecord := firstBytes[0] == '@' && firstBytes[2] == '+' && sizes[1] == sizes[3]
 	isBlank := !slices.ContainsFunc(firstBytes[:], func(first int) bool { return first != '\n' && first != '\r' })
 	if r.err == nil && !isRecord && !isBlank {
-		r.err = fmt.Errorf("%w: it is not FASTQ with four lines in each record and no blank line between records, near %.100q", ErrMalformed, name)
+		r.err = fmt.Errorf("%w: it is not FASTQ with four lines in each record and no blank line between records, near %.100q",
+			ErrMalformed, name)
 	}
 	return name
 }

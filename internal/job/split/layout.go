@@ -40,6 +40,9 @@ var delimitersByFormat = map[api.SplitFormat]string{
 	api.SplitFASTQ: "", api.SplitFASTA: "", api.SplitVCF: "", api.SplitSAM: "", api.SplitCSV: ",;", api.SplitTSV: "\t",
 }
 
+// headerMarkers has the first byte of the lines that precede a format's records.
+var headerMarkers = map[api.SplitFormat]string{api.SplitVCF: "#", api.SplitSAM: "@", api.SplitFASTA: ";"}
+
 // IsFormat reports whether name is one of the formats.
 func IsFormat(name api.SplitFormat) bool {
 	_, isFound := delimitersByFormat[name]
@@ -62,7 +65,8 @@ func (f Format) getCycleLineCount() int64 {
 	return max(1, f.RecordLineCount)
 }
 
-// ReadLayout reads the header of file. It fails with ErrMalformed unless the content is text that starts as format requires.
+// ReadLayout reads the header of file. It fails with ErrMalformed unless the content is text that starts as format
+// requires.
 func ReadLayout(file *io.SectionReader, format Format) (*Layout, error) {
 	stream, _, err := openContent(file)
 	if err != nil {
@@ -81,7 +85,7 @@ func ReadLayout(file *io.SectionReader, format Format) (*Layout, error) {
 	}
 	r := newLineReader(stream, io.Discard)
 	r.skipByteOrderMark()
-	r.skipMarkedLines(map[api.SplitFormat]string{api.SplitVCF: "#", api.SplitSAM: "@", api.SplitFASTA: ";"}[format.Name])
+	r.skipMarkedLines(headerMarkers[format.Name])
 	switch layout.HeaderSize = r.offset; {
 	case r.peekByte() < 0:
 	case format.Name == api.SplitFASTQ:
@@ -152,7 +156,8 @@ func findTableHeader(r *lineReader, delimiter byte) (header, next tableRow) {
 	return header, readTableRow(r, delimiter)
 }
 
-// readTableHeader keeps the delimiters that the first record has, if any. The one that gives it the most fields ends the header.
+// readTableHeader keeps the delimiters that the first record has, if any. The one that gives it the most fields ends
+// the header.
 func (l *Layout) readTableHeader(file *io.SectionReader) error {
 	var header, next tableRow
 	var delimiters []byte
@@ -179,8 +184,9 @@ func (l *Layout) readTableHeader(file *io.SectionReader) error {
 	}
 	// The header of a table with row names has one field less than its rows.
 	if l.HeaderSize = header.endOffset; header.usedCount == 1 && next.usedCount > 2 {
-		return fmt.Errorf("%w: its first record has 1 field and its second %d, so the first may be a title and not the header; "+
-			"remove the title or start it with #, or name the columns", ErrMalformed, next.usedCount)
+		return fmt.Errorf("%w: its first record has 1 field and its second %d, so the first may be a title "+
+			"and not the header; remove the title or start it with #, or name the columns",
+			ErrMalformed, next.usedCount)
 	}
 	return nil
 }
@@ -197,7 +203,8 @@ func (l *Layout) writeHeader(output io.Writer, file *io.SectionReader, isFirst b
 	return err
 }
 
-// lineReader copies a stream line by line. Its first error, which is io.EOF at the end, makes all further calls do nothing.
+// lineReader copies a stream line by line. Its first error, which is io.EOF at the end, makes all further calls do
+// nothing.
 type lineReader struct {
 	stream *bufio.Reader
 	output io.Writer

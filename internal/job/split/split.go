@@ -1,8 +1,9 @@
 // Package split cuts text, gzip and BGZF files into pieces of whole records.
 //
-// Text and BGZF can be read from the middle. The records of such a file are divided into chunks without reading their bytes,
-// and each piece runs from the boundary after its chunk's start to the one after its chunk's end. Where a boundary depends on
-// earlier bytes, each chunk is summarized first. Plain gzip can only be cut in one pass, by a Cutter. See journal/split.md.
+// Text and BGZF can be read from the middle. The records of such a file are divided into chunks without reading their
+// bytes, and each piece runs from the boundary after its chunk's start to the one after its chunk's end. Where a
+// boundary depends on earlier bytes, each chunk is summarized first. Plain gzip can only be cut in one pass, by a
+// Cutter. See journal/split.md.
 package split
 
 import (
@@ -64,7 +65,8 @@ func openStream(file *io.SectionReader, offset, end int64, isCompressed bool) (*
 	return bufio.NewReaderSize(&gzipReader{source: source, endsFile: end == file.Size()}, bufferSize), nil
 }
 
-// gzipReader decodes BGZF blocks whole, which is faster. It streams each member that is no intact block, which names the error.
+// gzipReader decodes BGZF blocks whole, which is faster. It streams each member that is no intact block, which names
+// the error.
 type gzipReader struct {
 	source *bufio.Reader
 	// endsFile is set if source ends where the file does.
@@ -207,7 +209,8 @@ func (l *Layout) Divide(file *io.SectionReader, chunkSize int64) (chunks []Chunk
 	return chunks, nil, nil
 }
 
-// divideBlocks returns nil unless the whole file is BGZF blocks. It reads only their headers and trailers, which decompression checks later.
+// divideBlocks returns nil unless the whole file is BGZF blocks. It reads only their headers and trailers, which
+// decompression checks later.
 func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk, err error) {
 	var buffer [4 + bgzfHeaderSize]byte
 	dataSize, header := buffer[:4], buffer[4:]
@@ -277,8 +280,8 @@ func (l *Layout) SummarizeChunk(output io.Writer, file *io.SectionReader, chunk 
 	return Summary(slices.Concat(summary.states...)), err
 }
 
-// CopyPiece writes the piece's header and records. Unless it is the first, it writes nothing if no boundary belongs to its chunk.
-// content, unless nil, is what SummarizeChunk has written.
+// CopyPiece writes the piece's header and records. Unless it is the first, it writes nothing if no boundary belongs to
+// its chunk. content, unless nil, is what SummarizeChunk has written.
 func (l *Layout) CopyPiece(output io.Writer, file *io.SectionReader, piece Piece, content io.Reader) error {
 	source := piece.Chunk
 	if content != nil {
