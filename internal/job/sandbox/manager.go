@@ -111,7 +111,8 @@ func NewManager(config Config) (*Manager, error) {
 		}
 		return nil, fmt.Errorf("cannot build a task sandbox: %w; it needs Linux 5.14 or later with overlayfs, bash, and user namespaces "+
 			"(sysctl user.max_user_namespaces above 0, kernel.unprivileged_userns_clone=1, "+
-			"kernel.apparmor_restrict_unprivileged_userns=0; in a container, no seccomp profile and an unmasked /proc)", err)
+			"kernel.apparmor_restrict_unprivileged_userns=0; in a container, no seccomp profile and an unmasked /proc), "+
+			"and ptrace (kernel.yama.ptrace_scope below 3; under root, a binary that all users may read)", err)
 	}
 	if cgroupErr != nil {
 		config.Logger.Info("cgroups are unavailable, so a watchdog enforces task limits", "cause", cgroupErr)

@@ -16,7 +16,7 @@ var (
 )
 
 // commandGenerator builds commands that succeed on an intact input. Plain bash is the oracle for their output. It is also the
-// oracle for their verdict: a stage whose failure the command does not test gets UNTESTED, which there becomes a
+// oracle for their result: a stage whose failure the command does not test gets UNTESTED, which there becomes a
 // program that leaves a trace on stderr when zcat fails.
 type commandGenerator struct {
 	*rand.Rand
