@@ -3,11 +3,11 @@ package inputcheck
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"io"
 	"math"
 	"os"
+	"strconv"
 	"sync"
 	"syscall"
 
@@ -17,16 +17,10 @@ import (
 const (
 	// MaxSmallSize bounds the files that are checked without a child process, whose start costs more than their decoding.
 	MaxSmallSize = 1 << 20
-	// resultAttribute is the extended attribute that keeps a storedResult with a file, and vanishes with it.
-	// A change of what counts as damage needs a new name.
-	resultAttribute      = "user.mobula.inputcheck.1"
-	maxStoredResultBytes = 512
+	// intactAttribute is the extended attribute with the size of a file that is intact. A change of what counts as damage
+	// needs a new name. Damage is not kept, because a fault of this copy or of one read can have caused it.
+	intactAttribute = "user.mobula.intact.1"
 )
-
-type storedResult struct {
-	Size   int64
-	Damage *Damage `json:",omitempty"`
-}
 
 // File is one user's handle of a compressed file whose bytes never change.
 type File struct {
@@ -83,7 +77,6 @@ func OpenFile(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, isStored := loadResult(path, info.Size())
 	header, err := io.ReadAll(io.LimitReader(handle, HeaderSize))
 	file := &File{format: DetectFormat(header), size: info.Size(), path: path}
 	if file.format == "" || err != nil {
@@ -94,20 +87,17 @@ func OpenFile(path string) (*File, error) {
 	scans.Lock()
 	defer scans.Unlock()
 	if file.scan = scans.byInode[key]; file.scan == nil {
-		file.scan = &scan{key: key, changed: make(chan struct{}), damage: stored.Damage, isComplete: isStored}
+		file.scan = &scan{key: key, changed: make(chan struct{}), isComplete: isMarkedIntact(path, file.size)}
 		scans.byInode[key] = file.scan
 	}
 	file.scan.userCount++
 	return file, nil
 }
 
-func loadResult(path string, size int64) (stored storedResult, ok bool) {
-	var value [maxStoredResultBytes]byte
-	count, err := unix.Getxattr(path, resultAttribute, value[:])
-	if err != nil || json.Unmarshal(value[:count], &stored) != nil || stored.Size != size {
-		return storedResult{}, false
-	}
-	return stored, true
+func isMarkedIntact(path string, size int64) bool {
+	value := make([]byte, len("9223372036854775807"))
+	count, err := unix.Getxattr(path, intactAttribute, value)
+	return err == nil && string(value[:count]) == strconv.FormatInt(size, 10)
 }
 
 // Close is called once, after all other calls have returned.
@@ -219,8 +209,9 @@ func (f *File) startScan() error {
 	go func() {
 		defer handle.Close()
 		damage, err := s.run(ctx, handle, f.size)
-		if value, _ := json.Marshal(storedResult{f.size, damage}); err == nil {
-			_ = unix.Fsetxattr(int(handle.Fd()), resultAttribute, value, 0) // Without it, a later task decodes the file again.
+		if damage == nil && err == nil {
+			// After an error, a later task decodes the file again.
+			_ = unix.Fsetxattr(int(handle.Fd()), intactAttribute, strconv.AppendInt(nil, f.size, 10), 0)
 		}
 		s.update(func() {
 			s.cancel()

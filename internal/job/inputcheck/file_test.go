@@ -117,8 +117,7 @@ func TestResultIsSharedAndKept(t *testing.T) {
 
 		later := openFile(t, path)
 		require.NotSame(t, first.scan, later.scan)
-		require.True(t, later.scan.isComplete)
-		require.Equal(t, isDamaged, later.scan.damage != nil)
+		require.Equal(t, !isDamaged, later.IsKnownIntact())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -275,4 +276,69 @@ func TestCheckOfADecompressionBombEndsAtTheTimeout(t *testing.T) {
 	_, failure := f.newSandbox(Spec{Limits: Limits{Timeout: time.Second}}).runTask(Task{Command: "cksum", Input: input})
 	require.NotNil(t, failure)
 	require.Equal(t, api.Timeout, failure.Code)
+}
+
+// The node verifies only these ranges of the store's copy, so a missing byte could become a wrong answer.
+func TestReportHasExactlyTheRangesThatWereRead(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s := f.newSandbox(Spec{})
+	s.requirePrograms("python3")
+	data := compressBytes(generateReads(1, 20000))
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 10 {
+		var expected []inputcheck.Range
+		script := "import os; d = [0, os.open('/input/a', 0), os.open('/input/a', 0)]; d.append(os.dup(d[1]))"
+		for range 8 {
+			start, size, index := random.IntN(len(data)-2000), 1+random.IntN(1000), random.IntN(4)
+			expected = append(expected, inputcheck.Range{Start: int64(start), End: int64(start + size)})
+			script += "\n" + fmt.Sprintf([]string{
+				"os.pread(d[%d], %[3]d, %[2]d)",
+				"os.lseek(d[%d], %d, 0); os.read(d[%[1]d], %[3]d)",
+				"os.lseek(d[%d], %d - os.lseek(d[%[1]d], 0, 1), 1); os.read(d[%[1]d], %[3]d)",
+				"os.lseek(d[%d], %d, 0); os.wait() if os.fork() else (os.read(d[%[1]d], %[3]d), os._exit(0))",
+			}[random.IntN(4)], index, start, size)
+		}
+		task := Task{Command: `python3 -c "` + script + `"; :`, Input: &File{Name: "a", Path: f.writeBlob(data)}, Report: &Report{}}
+		s.requireTaskOutput(task, "")
+		require.Equal(t, inputcheck.MergeRanges(expected), inputcheck.MergeRanges(task.Report.InputReads), script)
+	}
+	task := Task{Command: "cat | wc -c >f", Input: &File{Name: "a", Path: f.writeBlob([]byte("text"))}, Report: &Report{}}
+	s.requireTaskOutput(task, "")
+	require.Nil(t, task.Report.InputReads, "nothing is known of a file that is not observed")
+}
+
+func TestLibraryThatStopsAtTheDamageFailsItsScript(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
+	s.requirePrograms("python3", "bwa", "bcftools", "bgzip", "samtools")
+	const pythonReader = `python3 -c "import %s as codec, sys; codec.open(sys.stdin.buffer).read()"`
+	const vcfWriter = `{ printf '##fileformat=VCFv4.2\n#CHROM\tPOS\tID\tREF\tALT\tQUAL\tFILTER\tINFO\n'
+		printf 'c\t%s\t.\tA\tC\t.\t.\t.\n' {1..20000}; } | bgzip`
+	const cramWriter = samWriter + " | samtools view -O cram,no_ref=1,seqs_per_slice=1000"
+	for writer, readers := range map[string][]string{
+		samWriter + " | xz -0":            {fmt.Sprintf(pythonReader, "lzma")},
+		samWriter + " | bzip2 -1":         {fmt.Sprintf(pythonReader, "bz2")},
+		samWriter + " | samtools view -b": {"samtools view -@2 /input/a", "cat | samtools flagstat -"},
+		`printf '>c\n%0500d\n' 1 | gzip`:  {"bwa index -p index /input/a"},
+		vcfWriter:                         {"bcftools concat --naive /input/a", "bcftools view /input/a"},
+		cramWriter:                        {"samtools stats /input/a", "samtools fastq /input/a", "samtools sort /input/a"},
+	} {
+		intact := s.generateData(writer, nil)
+		for _, reader := range readers {
+			command := "sh -c '" + reader + " 2>/dev/null | wc -c >count'"
+			s.requireTaskOutput(newNamedTask(command, "a", intact), "")
+			s.requireDamage(newNamedTask(command, "a", intact[:len(intact)/2]), "/input/a")
+			s.requireDamage(newNamedTask(command, "a", corruptAt(intact, len(intact)/2)), "/input/a")
+		}
+	}
+}
+
+func TestFailureForAnotherCauseIsNoDamage(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Environment: []string{"REF_PATH=:"}})
+	s.requirePrograms("samtools")
+	cram := s.generateData(`printf '>c\nACGT\n' >c.fa
+		printf '@SQ\tSN:c\tLN:4\nr\t0\tc\t1\t60\t4M\t*\t0\t0\tACGT\t*\n' | samtools view -C -T c.fa`, nil)
+	s.requireTaskOutput(newNamedTask("sh -c 'samtools view || echo no reference'", "a.cram", cram), "no reference\n")
 }

@@ -124,21 +124,16 @@ func TestDamagedAssetFailsOnlyItsReaders(t *testing.T) {
 func TestFaultyCopyIsNoDamagedInput(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	content := generateGzip(20 << 20)
-	f.putObjects(map[string]string{"in/a": content})
 	f.cordonWest()
-	source := f.getObject("in/a").Blob
-	isInEast := func(stored *blobpb.Copy) bool { return f.getNodeName(stored) == "east-storage-1" }
-	f.corruptCopy(source, source.Copies[slices.IndexFunc(source.Copies, isInEast)])
-
-	// Only what a task has read of a compressed input is verified.
-	status, _ := f.waitForEnd(f.submitJob(f.newSpec(mapPhase(`head -c 100 "$MOBULA_INPUT_FILE" | wc -c`))), api.JobSucceeded)
-	require.Zero(t, status.RetryCount)
-	require.Equal(t, content[len(content)-8:], f.runJob(f.newSpec(mapPhase(`tail -c 8 "$MOBULA_INPUT_FILE"`))))
-
-	f.putObjects(map[string]string{"in/a": content})
-	source = f.getObject("in/a").Blob
-	f.corruptCopy(source, source.Copies[slices.IndexFunc(source.Copies, isInEast)])
-	expected := fmt.Sprintf("%x  -\n", md5.Sum([]byte(content)))
-	require.Equal(t, expected, f.runJob(f.newSpec(mapPhase(`md5sum <"$MOBULA_INPUT_FILE"`))))
+	content := generateGzip(2 << 20)
+	for command, expected := range map[string]string{
+		`tail -c 8 "$MOBULA_INPUT_FILE"`: content[len(content)-8:],
+		`md5sum <"$MOBULA_INPUT_FILE"`:   fmt.Sprintf("%x  -\n", md5.Sum([]byte(content))),
+	} {
+		f.putObjects(map[string]string{"in/a": content})
+		source := f.getObject("in/a").Blob
+		isInEast := func(stored *blobpb.Copy) bool { return f.getNodeName(stored) == "east-storage-1" }
+		f.corruptCopy(source, source.Copies[slices.IndexFunc(source.Copies, isInEast)])
+		require.Equal(t, expected, f.runJob(f.newSpec(mapPhase(command))), command)
+	}
 }
