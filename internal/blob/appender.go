@@ -15,7 +15,8 @@ const (
 	maxQueuedBytes = 64 << 20
 	// maxBatchBytes bounds one group commit, and so the amount by which a segment exceeds its size.
 	maxBatchBytes = 4 << 20
-	// maxUnsyncedBytes bounds the end of a segment that a crash can leave unsynced: a batch, and the record that filled it.
+	// maxUnsyncedBytes bounds the end of a segment that a crash can leave unsynced: a batch, and the record that
+	// filled it.
 	maxUnsyncedBytes = maxBatchBytes + 2*MaxSmallSize
 	// preallocationBytes is how far the active segment is allocated beyond its records.
 	preallocationBytes = 2 << 20

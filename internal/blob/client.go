@@ -120,7 +120,9 @@ func (c *Client) Replicate(ctx context.Context, node rpc.NodeID, id *blobpb.Writ
 }
 
 // ReplicateWithReserve is Replicate that fails with NoSpace unless the node keeps minFreeBytes.
-func (c *Client) ReplicateWithReserve(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, source *blobpb.Blob, minFreeBytes int64) error {
+func (c *Client) ReplicateWithReserve(
+	ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, source *blobpb.Blob, minFreeBytes int64,
+) error {
 	_, err := replicateMethod.Call(ctx, c.transport, node, &blobpb.ReplicateRequest{Id: id, Source: source, MinFreeBytes: minFreeBytes})
 	return err
 }

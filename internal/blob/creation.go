@@ -52,8 +52,11 @@ func (s *server) confirmExistingCopy(ctx context.Context, id *blobpb.WriteID, su
 	return rpc.Errorf(rpc.NotReady, "copy %v exists, and is damaged or lacks checksum %016x", makeKey(id), sum)
 }
 
-// createCopy runs create, which stores copy id with checksum sum. Only the control plane and the node itself may replace a copy.
-func (s *server) createCopy(ctx context.Context, caller rpc.NodeID, id *blobpb.WriteID, sum uint64, create func() error) error {
+// createCopy runs create, which stores copy id with checksum sum. Only the control plane and the node itself may
+// replace a copy.
+func (s *server) createCopy(
+	ctx context.Context, caller rpc.NodeID, id *blobpb.WriteID, sum uint64, create func() error,
+) error {
 	if err := s.creations.beginCreation(makeKey(id), caller); err != nil {
 		return err
 	}

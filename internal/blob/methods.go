@@ -13,20 +13,23 @@ const (
 )
 
 var (
-	putMethod       = rpc.NewMethod[blobpb.PutRequest, blobpb.BatchResponse]("blob.Put", rpc.Data).ForStorageNodes()
-	probeMethod     = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.Probe", rpc.Data)
-	relayMethod     = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.RelayProbe", rpc.Data)
-	chunkMethod     = rpc.NewMethod[blobpb.ChunkRequest, blobpb.ChunkResponse]("blob.WriteChunk", rpc.Bulk).ForStorageNodes()
-	commitMethod    = rpc.NewMethod[blobpb.CommitRequest, rpc.Empty]("blob.Commit", rpc.Data).ForStorageNodes()
-	renewMethod     = rpc.NewMethod[blobpb.LeaseRequest, rpc.Empty]("blob.RenewLease", rpc.Data).ForStorageNodes()
-	releaseMethod   = rpc.NewMethod[blobpb.LeaseRequest, rpc.Empty]("blob.ReleaseLease", rpc.Data).ForStorageNodes()
-	readMethod      = rpc.NewMethod[blobpb.ReadRequest, blobpb.ReadResponse]("blob.Read", rpc.Data).ForStorageNodes()
-	readBulkMethod  = rpc.NewMethod[blobpb.ReadRequest, blobpb.ReadResponse]("blob.ReadBulk", rpc.Bulk).ForStorageNodes()
-	rangesMethod    = rpc.NewMethod[blobpb.RangesRequest, blobpb.BatchResponse]("blob.ReadRanges", rpc.Bulk).ForStorageNodes()
+	putMethod   = rpc.NewMethod[blobpb.PutRequest, blobpb.BatchResponse]("blob.Put", rpc.Data).ForStorageNodes()
+	probeMethod = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.Probe", rpc.Data)
+	relayMethod = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.RelayProbe", rpc.Data)
+	chunkMethod = rpc.NewMethod[blobpb.ChunkRequest, blobpb.ChunkResponse]("blob.WriteChunk", rpc.Bulk).
+			ForStorageNodes()
+	commitMethod   = rpc.NewMethod[blobpb.CommitRequest, rpc.Empty]("blob.Commit", rpc.Data).ForStorageNodes()
+	renewMethod    = rpc.NewMethod[blobpb.LeaseRequest, rpc.Empty]("blob.RenewLease", rpc.Data).ForStorageNodes()
+	releaseMethod  = rpc.NewMethod[blobpb.LeaseRequest, rpc.Empty]("blob.ReleaseLease", rpc.Data).ForStorageNodes()
+	readMethod     = rpc.NewMethod[blobpb.ReadRequest, blobpb.ReadResponse]("blob.Read", rpc.Data).ForStorageNodes()
+	readBulkMethod = rpc.NewMethod[blobpb.ReadRequest, blobpb.ReadResponse]("blob.ReadBulk", rpc.Bulk).ForStorageNodes()
+	rangesMethod   = rpc.NewMethod[blobpb.RangesRequest, blobpb.BatchResponse]("blob.ReadRanges", rpc.Bulk).
+			ForStorageNodes()
 	composeMethod   = rpc.NewMethod[blobpb.ComposeRequest, rpc.Empty]("blob.Compose", rpc.Data).ForStorageNodes()
 	replicateMethod = rpc.NewMethod[blobpb.ReplicateRequest, rpc.Empty]("blob.Replicate", rpc.Data).ForStorageNodes()
-	checkMethod     = rpc.NewMethod[blobpb.CheckRequest, blobpb.BatchResponse]("blob.CheckCopies", rpc.Data).ForStorageNodes()
-	deleteMethod    = rpc.NewMethod[blobpb.DeleteRequest, rpc.Empty]("blob.DeleteCopies", rpc.Data)
+	checkMethod     = rpc.NewMethod[blobpb.CheckRequest, blobpb.BatchResponse]("blob.CheckCopies", rpc.Data).
+			ForStorageNodes()
+	deleteMethod = rpc.NewMethod[blobpb.DeleteRequest, rpc.Empty]("blob.DeleteCopies", rpc.Data)
 )
 
 func encodeResult(data []byte, err error) *blobpb.Result {

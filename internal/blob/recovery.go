@@ -175,9 +175,10 @@ func (s *Store) recoverSegment(g *segment) error {
 	return nil
 }
 
-// rewriteLastBatch makes the end of a segment durable, or else marks the entries there as corrupt, so that they are repaired.
-// After a process crash, the last batch may be in the page cache only. If its fsync had failed, those pages are clean,
-// and another fsync would succeed without writing them. The rewrite is in place, because the disk may be full.
+// rewriteLastBatch makes the end of a segment durable, or else marks the entries there as corrupt, so that they are
+// repaired. After a process crash, the last batch may be in the page cache only. If its fsync had failed, those
+// pages are clean, and another fsync would succeed without writing them. The rewrite is in place, because the disk
+// may be full.
 func (s *Store) rewriteLastBatch(g *segment, content []byte, entries []entry) {
 	offset := int64(max(len(content)-maxUnsyncedBytes, 0))
 	file, err := s.fs.OpenReadWrite(g.path+segmentSuffix, vfs.WriteCategoryUnspecified)

@@ -20,7 +20,8 @@ func (m *Member) IsControlPlane() bool { return IsControlPlane(m.self.Roles) }
 // stagedFilePattern matches JOB/STAGE/files/ID.
 var stagedFilePattern = regexp.MustCompile(`^[^/]+/[0-9]+/files/[^/]+$`)
 
-// IsStagedFile reports whether a key is that of a file which a task has written. No other object is open to storage nodes.
+// IsStagedFile reports whether a key is that of a file which a task has written. No other object is open to storage
+// nodes.
 func IsStagedFile(bucketID uint64, key string) bool {
 	return IsIntermediateBucket(bucketID) && stagedFilePattern.MatchString(key)
 }
@@ -33,7 +34,8 @@ func authorizeCursor(ctx context.Context, cursor *clusterpb.MapCursor) error {
 	return nil
 }
 
-// authorizeCommand permits a storage node one command: to register itself with that role alone, under a name that is new or a storage node's.
+// authorizeCommand permits a storage node one command: to register itself with that role alone, under a name that
+// is new or a storage node's.
 func authorizeCommand(ctx context.Context, m *Map, from rpc.NodeID, command *clusterpb.Command) error {
 	if rpc.IsControlPlaneCaller(ctx) {
 		return nil
@@ -43,7 +45,8 @@ func authorizeCommand(ctx context.Context, m *Map, from rpc.NodeID, command *clu
 		return rpc.Errorf(rpc.Denied, "a storage node's certificate permits no change but its own registration")
 	}
 	if rpc.ComputeNodeID(node.Name) != from {
-		return rpc.Errorf(rpc.Denied, "a storage node's certificate does not permit the registration of another node, %q", node.Name)
+		return rpc.Errorf(rpc.Denied, "a storage node's certificate does not permit the registration of another node, %q",
+			node.Name)
 	}
 	if existing := m.GetNode(from); existing != nil && !existing.HasRole(clusterpb.Role_ROLE_STORAGE) {
 		return rpc.Errorf(rpc.Denied, "node %q has no storage role, so a storage node's certificate cannot take its name", existing.Name)

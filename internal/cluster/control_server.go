@@ -20,11 +20,15 @@ import (
 )
 
 var (
-	proposeMethod   = rpc.NewMethod[clusterpb.ProposeRequest, clusterpb.ProposeResponse]("cluster.Propose", rpc.Control).ForJoiningNodes()
-	readMapMethod   = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadMap", rpc.Control).ForJoiningNodes()
-	watchMethod     = rpc.NewMethod[clusterpb.WatchRequest, clusterpb.WatchResponse]("cluster.Watch", rpc.Control).ForJoiningNodes().WithoutPings()
-	heartbeatMethod = rpc.NewMethod[clusterpb.Heartbeat, clusterpb.HeartbeatResponse]("cluster.Heartbeat", rpc.Control).ForStorageNodes()
-	reportMethod    = rpc.NewMethod[clusterpb.LivenessCursor, clusterpb.LivenessDelta]("cluster.Report", rpc.Control)
+	proposeMethod = rpc.NewMethod[clusterpb.ProposeRequest, clusterpb.ProposeResponse]("cluster.Propose", rpc.Control).
+			ForJoiningNodes()
+	readMapMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadMap", rpc.Control).
+			ForJoiningNodes()
+	watchMethod = rpc.NewMethod[clusterpb.WatchRequest, clusterpb.WatchResponse]("cluster.Watch", rpc.Control).
+			ForJoiningNodes().WithoutPings()
+	heartbeatMethod = rpc.NewMethod[clusterpb.Heartbeat, clusterpb.HeartbeatResponse]("cluster.Heartbeat", rpc.Control).
+			ForStorageNodes()
+	reportMethod = rpc.NewMethod[clusterpb.LivenessCursor, clusterpb.LivenessDelta]("cluster.Report", rpc.Control)
 )
 
 const (
@@ -132,7 +136,9 @@ func (s *ControlServer) getGroup() (*consensus.Group, error) {
 	return nil, rpc.Errorf(rpc.NotReady, "node %s has no replica of the control group", s.member.self.Name)
 }
 
-func (s *ControlServer) handlePropose(ctx context.Context, from rpc.NodeID, request *clusterpb.ProposeRequest) (*clusterpb.ProposeResponse, error) {
+func (s *ControlServer) handlePropose(
+	ctx context.Context, from rpc.NodeID, request *clusterpb.ProposeRequest,
+) (*clusterpb.ProposeResponse, error) {
 	if request.Command == nil {
 		return nil, rpc.Errorf(rpc.Invalid, "the request has no command")
 	}

@@ -8,7 +8,8 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// ExtraCopyFillPercent is the fill of a storage node at which it takes no further extra copy. The rest is for new writes.
+// ExtraCopyFillPercent is the fill of a storage node at which it takes no further extra copy. The rest is for new
+// writes.
 const ExtraCopyFillPercent = 85
 
 // HasLoneSite reports whether one data site has been removed.
@@ -48,7 +49,8 @@ func (m *Map) CountCopiesOfBlob(bucketID uint64, holders []rpc.NodeID) int {
 	return maxCopiesPerSite
 }
 
-// IsExtraCopy reports whether the next copy of a blob, which has keptCount in the data sites, exceeds what its bucket asks for.
+// IsExtraCopy reports whether the next copy of a blob, which has keptCount in the data sites, exceeds what its
+// bucket asks for.
 func (m *Map) IsExtraCopy(bucketID uint64, keptCount int) bool {
 	return m.HasLoneSite() && keptCount >= m.countBucketCopies(bucketID)
 }
@@ -59,7 +61,8 @@ func (m *Map) RetainsCopies(id rpc.NodeID) bool {
 	return node != nil && node.State == clusterpb.NodeState_NODE_STATE_ACTIVE && !m.AcceptsCopies(id)
 }
 
-// HasCopiesInEachSite reports whether nodes, which are distinct, include every data site's share of a new blob of the bucket.
+// HasCopiesInEachSite reports whether nodes, which are distinct, include every data site's share of a new blob of
+// the bucket.
 func (m *Map) HasCopiesInEachSite(bucketID uint64, nodes []rpc.NodeID) bool {
 	for _, site := range m.GetDataSites() {
 		missingCount := m.CountCopiesPerSite(bucketID)

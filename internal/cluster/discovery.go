@@ -32,7 +32,8 @@ const (
 	maxAskedPeerCount = 16
 )
 
-var readTopologyMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadTopology", rpc.Control).ForJoiningNodes()
+var readTopologyMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadTopology", rpc.Control).
+	ForJoiningNodes()
 
 // GetTopology returns the map with the newest settings, groups and metadata nodes that this node has seen. It may lack other rows.
 func (m *Member) GetTopology() *Map {

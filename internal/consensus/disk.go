@@ -174,8 +174,9 @@ func (d databaseDirectory) Sync() error {
 	return nil
 }
 
-// syncBeforeMarker orders the changes of the markers that name the manifest and the format. Pebble creates a manifest
-// and a marker, and removes the old marker, before it syncs the directory. A power loss could keep only the later steps.
+// syncBeforeMarker orders the changes of the markers that name the manifest and the format. Pebble creates a
+// manifest and a marker, and removes the old marker, before it syncs the directory. A power loss could keep only
+// the later steps.
 func (fs databaseFS) syncBeforeMarker(name string) error {
 	if !strings.HasPrefix(fs.PathBase(name), "marker.") {
 		return nil

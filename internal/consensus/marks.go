@@ -34,7 +34,8 @@ import (
 const markCollectionPeriod = 400 * time.Millisecond
 
 // MarksMethod reports a node's marks to a host. The reply has a successor for each that a local replica accepts.
-var MarksMethod = rpc.NewMethod[consensuspb.MarkReport, consensuspb.MarkList]("consensus.marks", rpc.Control).ForJoiningNodes()
+var MarksMethod = rpc.NewMethod[consensuspb.MarkReport, consensuspb.MarkList]("consensus.marks", rpc.Control).
+	ForJoiningNodes()
 
 // NewLowestMark returns the mark of a node that knows only that group has committed some entry.
 func NewLowestMark(group GroupID) *consensuspb.Mark {

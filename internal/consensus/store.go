@@ -101,8 +101,8 @@ func newStore(g *Group) *store {
 
 func (s *store) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
 
-// NewDatabaseOptions returns the format and tuning of a group's database. The format is the first whose tables
-// have a footer checksum (table_footer.go). For the tuning, see journal/compaction.md, scale.md and sustained-writes.md.
+// NewDatabaseOptions returns the format and tuning of a group's database. The format is the first whose tables have
+// a footer checksum (table_footer.go). For the tuning, see journal/compaction.md, scale.md and sustained-writes.md.
 func NewDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,

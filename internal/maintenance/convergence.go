@@ -193,7 +193,8 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 			t, clusterMap := *w.topology.Load(), w.objects.Member.GetMap()
 			copiesPerSite := countRequiredCopies(clusterMap, record)
 			next := planStep(t, copiesPerSite, record.Blob.GetCopies())
-			if next.addSite != "" && clusterMap.IsExtraCopy(record.BucketId, len(next.kept)) && record.Blob.Size >= t.maxExtraCopyBytes {
+			if next.addSite != "" && clusterMap.IsExtraCopy(record.BucketId, len(next.kept)) &&
+				record.Blob.Size >= t.maxExtraCopyBytes {
 				result.deferredCount++
 				next = step{}
 			}
@@ -217,9 +218,12 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 		return nil
 	})
 	result.err = cmp.Or(err, pool.waitForTransfers())
-	result.misplacedCount, result.deferredCount = result.misplacedCount-refusedCount.Load(), result.deferredCount+refusedCount.Load()
+	result.misplacedCount -= refusedCount.Load()
+	result.deferredCount += refusedCount.Load()
 	if err == nil && isLoneSite {
-		result.singleCopies = &clusterpb.SingleCopies{ScannedShardCount: 1, BlobCount: singleCount.Load(), ByteCount: singleBytes.Load()}
+		result.singleCopies = &clusterpb.SingleCopies{
+			ScannedShardCount: 1, BlobCount: singleCount.Load(), ByteCount: singleBytes.Load(),
+		}
 	}
 	result.duration = time.Since(startTime)
 	if ctx.Err() == nil && (result.misplacedCount > 0 || result.err != nil && rpc.GetCode(result.err) == rpc.Internal) {

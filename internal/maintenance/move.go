@@ -15,7 +15,8 @@ import (
 )
 
 // errNoSpaceForExtraCopy is no failure: the blob keeps one copy until the lone site has space.
-var errNoSpaceForExtraCopy = rpc.Errorf(rpc.NoSpace, "the storage nodes are at least %d%% full", cluster.ExtraCopyFillPercent)
+var errNoSpaceForExtraCopy = rpc.Errorf(rpc.NoSpace, "the storage nodes are at least %d%% full",
+	cluster.ExtraCopyFillPercent)
 
 func countRequiredCopies(clusterMap *cluster.Map, record *metadatapb.BlobRecord) int {
 	return clusterMap.CountCopiesOfBlob(record.BucketId, listNodes(record.Blob.GetCopies()))
@@ -63,7 +64,9 @@ func listNodes(copies []*blobpb.Copy) []rpc.NodeID {
 }
 
 // addCopyInSite chooses among the partners of the kept copies' nodes, so a lost node's copies spread over many.
-func (s *Service) addCopyInSite(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, next step) (added *blobpb.Copy, err error) {
+func (s *Service) addCopyInSite(
+	ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, next step,
+) (added *blobpb.Copy, err error) {
 	member, stored := s.objects.Member, record.Blob
 	isExtraCopy := member.GetMap().IsExtraCopy(record.BucketId, len(next.kept))
 	defer func() {

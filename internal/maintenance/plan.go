@@ -23,9 +23,9 @@ func (t topology) isDataSite(site string) bool { return slices.Contains(t.dataSi
 
 func (t topology) getHolder(stored *blobpb.Copy) nodeState { return t.nodes[rpc.NodeID(stored.Node)] }
 
-// planStep returns the next step toward the placement that t and copiesPerSite ask for.
-// It fills every deficit before it removes a surplus, and keeps the copies on live nodes. It adds no copy in skippedSites.
-// The copies on a removed site's active nodes are neither counted nor removed, so that the site has them when it returns.
+// planStep returns the next step toward the placement that t and copiesPerSite ask for. It fills every deficit
+// before it removes a surplus, and keeps the copies on live nodes. It adds no copy in skippedSites. The copies on a
+// removed site's active nodes are neither counted nor removed, so that the site has them when it returns.
 func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy, skippedSites ...string) step {
 	if len(copies) == 0 {
 		return step{}
@@ -60,7 +60,8 @@ func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy, skippedSites
 	return step{remove: surplus[len(surplus)-1], kept: kept}
 }
 
-// hasSingleCopy reports whether a blob, unless it is inline, has fewer than two copies on nodes of the data sites that stay.
+// hasSingleCopy reports whether a blob, unless it is inline, has fewer than two copies on nodes of the data sites
+// that stay.
 func hasSingleCopy(t topology, copies []*blobpb.Copy) bool {
 	count := 0
 	for _, stored := range copies {

@@ -32,8 +32,8 @@ func HasCopiesInSite(ctx context.Context, objects *object.Service, shardID uint3
 	return err == nil, err
 }
 
-// VerifyCopiesInSite makes the nodes of site read every byte of their copies of a shard's blobs. They mark and repair the
-// damaged ones, which HasCopiesInSite then finds. It fails if a node does not answer.
+// VerifyCopiesInSite makes the nodes of site read every byte of their copies of a shard's blobs. They mark and
+// repair the damaged ones, which HasCopiesInSite then finds. It fails if a node does not answer.
 func VerifyCopiesInSite(ctx context.Context, objects *object.Service, shardID uint32, site string) error {
 	checker := &Checker{Objects: objects, Verify: true}
 	return objects.Metadata.ScanRecords(ctx, shardID, func(page []*metadatapb.BlobRecord) error {
@@ -47,7 +47,8 @@ func VerifyCopiesInSite(ctx context.Context, objects *object.Service, shardID ui
 		}
 		for stored, kind := range checker.checkCopies(ctx, page) {
 			if kind == api.ProblemUnreachable {
-				return rpc.Errorf(rpc.Unreachable, "node %s has not verified its copies", clusterMap.GetNode(rpc.NodeID(stored.Node)).GetName())
+				return rpc.Errorf(rpc.Unreachable, "node %s has not verified its copies",
+					clusterMap.GetNode(rpc.NodeID(stored.Node)).GetName())
 			}
 		}
 		return nil

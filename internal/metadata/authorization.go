@@ -14,7 +14,8 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// authorizeStorageProposal compares each message with one that has only the permitted fields, so a new field is refused.
+// authorizeStorageProposal compares each message with one that has only the permitted fields, so a new field is
+// refused.
 func authorizeStorageProposal(from rpc.NodeID, request *metadatapb.ProposeRequest) error {
 	command := request.Command
 	if command.GetWriter() == 0 || command.Node != uint32(from) {
@@ -40,7 +41,9 @@ func authorizeStorageProposal(from rpc.NodeID, request *metadatapb.ProposeReques
 }
 
 func authorizeStorageMutation(from rpc.NodeID, mutation *metadatapb.Mutation) error {
-	permitted := &metadatapb.Mutation{Writer: mutation.Writer, Sequence: mutation.Sequence, PlacementEpoch: mutation.PlacementEpoch}
+	permitted := &metadatapb.Mutation{
+		Writer: mutation.Writer, Sequence: mutation.Sequence, PlacementEpoch: mutation.PlacementEpoch,
+	}
 	permitStagedFile := func(key string) error {
 		bucketID := mutation.Bucket.GetId()
 		if !cluster.IsStagedFile(bucketID, key) {
@@ -52,13 +55,16 @@ func authorizeStorageMutation(from rpc.NodeID, mutation *metadatapb.Mutation) er
 	var err error
 	switch operation := mutation.Operation.(type) {
 	case *metadatapb.Mutation_PutObject:
-		permitted.Operation = &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: operation.PutObject.GetObject()}}
-		err = permitStagedFile(operation.PutObject.GetObject().GetKey())
+		object := operation.PutObject.GetObject()
+		permitted.Operation = &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object}}
+		err = permitStagedFile(object.GetKey())
 	case *metadatapb.Mutation_DeleteObject:
-		permitted.Operation = &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: operation.DeleteObject.GetKey()}}
-		err = permitStagedFile(operation.DeleteObject.GetKey())
+		key := operation.DeleteObject.GetKey()
+		permitted.Operation = &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: key}}
+		err = permitStagedFile(key)
 	case *metadatapb.Mutation_ChangeCopy:
-		if permitted.Operation = operation; operation.ChangeCopy.GetRemove().GetNode() != uint32(from) || operation.ChangeCopy.AddNode == 0 {
+		permitted.Operation = operation
+		if operation.ChangeCopy.GetRemove().GetNode() != uint32(from) || operation.ChangeCopy.AddNode == 0 {
 			err = errors.New("a node can only replace its own copy")
 		}
 	case *metadatapb.Mutation_ExpireUnregisteredWriter:

@@ -122,7 +122,8 @@ func (c *Client) ExpireWriter(ctx context.Context, shardID uint32, writerID uint
 	return err
 }
 
-// ExpireUnregisteredWriter is ExpireWriter for a writer that the shard has never heard from, and does nothing to any other.
+// ExpireUnregisteredWriter is ExpireWriter for a writer that the shard has never heard from, and does nothing to
+// any other.
 func (c *Client) ExpireUnregisteredWriter(ctx context.Context, shardID uint32, writerID uint64) error {
 	expiry := &metadatapb.Mutation_ExpireUnregisteredWriter{ExpireUnregisteredWriter: writerID}
 	_, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: expiry}, directMajority)

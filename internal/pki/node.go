@@ -47,7 +47,8 @@ func SelectStorageName(directory, node string) Name {
 func listOwnNames(directory string) (names []Name, err error) {
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
-		if name, isCertificate := strings.CutSuffix(entry.Name(), ".crt"); isCertificate && strings.HasPrefix(name, ownNamePrefix) {
+		if name, isCertificate := strings.CutSuffix(entry.Name(), ".crt"); isCertificate &&
+			strings.HasPrefix(name, ownNamePrefix) {
 			names = append(names, Name(name))
 		}
 	}

@@ -1,7 +1,8 @@
 package pki
 
-// Each key of a storage node has a generation, in a URI of its certificate. The URIs in ca.crt give the lowest generation
-// that nodes accept: of the shared key, and with a node's name as their fragment, of that node's own key. The default is 0.
+// Each key of a storage node has a generation, in a URI of its certificate. The URIs in ca.crt give the lowest
+// generation that nodes accept: of the shared key, and with a node's name as their fragment, of that node's own
+// key. The default is 0.
 
 import (
 	"crypto/tls"
@@ -72,7 +73,8 @@ func RevokeNodeKeys(directory string, nodes []string) error {
 	for _, node := range nodes {
 		// A mistyped name would revoke nothing.
 		if _, err := os.Stat(GetOwnName(node).GetCertificatePath(directory)); err != nil {
-			return fmt.Errorf("node %q has no certificate in %s; if it was deleted, run 'mobula admin cert issue-node' first: %w", node, directory, err)
+			return fmt.Errorf("node %q has no certificate in %s; if it was deleted, run 'mobula admin cert issue-node' first: %w",
+				node, directory, err)
 		}
 		setGeneration(&template, node, getGeneration(authority.Leaf, node)+1)
 	}
@@ -97,7 +99,8 @@ func newRevocationCheck(authority *x509.Certificate) func(tls.ConnectionState) e
 
 func checkRevocation(certificate, authority *x509.Certificate) error {
 	node := GetNodeName(certificate)
-	if actual, minimum := getGeneration(certificate, ""), getGeneration(authority, node); actual < minimum && !IsControlPlane(certificate) {
+	if actual, minimum := getGeneration(certificate, ""), getGeneration(authority, node); actual < minimum &&
+		!IsControlPlane(certificate) {
 		name := Node
 		if node != "" {
 			name = GetOwnName(node)

@@ -44,7 +44,8 @@ func OpenNodeSource(directory string, name Name, logger *slog.Logger) (*Source, 
 	return openNodeSource(directory, name, func() Name { return name }, logger)
 }
 
-// OpenStorageSource is OpenNodeSource with the certificate of SelectStorageName, so a running node can be given its own.
+// OpenStorageSource is OpenNodeSource with the certificate of SelectStorageName, so a running node can be given its
+// own.
 func OpenStorageSource(directory, node string, logger *slog.Logger) (*Source, error) {
 	return openNodeSource(directory, Node, func() Name { return SelectStorageName(directory, node) }, logger)
 }

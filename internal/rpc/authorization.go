@@ -1,8 +1,9 @@
 package rpc
 
-// A certificate says whether its holder belongs to the control plane, which is any role but storage. The control plane
-// may call every method, and a storage node only those that are declared for it. A storage node's own certificate also
-// proves its ID. With the certificate that storage nodes share, as with the control plane's, the ID is the greeting's claim.
+// A certificate says whether its holder belongs to the control plane, which is any role but storage. The control
+// plane may call every method, and a storage node only those that are declared for it. A storage node's own
+// certificate also proves its ID. With the certificate that storage nodes share, as with the control plane's, the
+// ID is the greeting's claim.
 
 import (
 	"context"
@@ -44,13 +45,16 @@ func (m *Method[Request, Response]) ForStorageNodes() *Method[Request, Response]
 }
 
 // ForStorageNodesIf is ForStorageNodes for the requests that authorize accepts. It runs on the connection's reader.
-func (m *Method[Request, Response]) ForStorageNodesIf(authorize func(from NodeID, request *Request) error) *Method[Request, Response] {
+func (m *Method[Request, Response]) ForStorageNodesIf(
+	authorize func(from NodeID, request *Request) error,
+) *Method[Request, Response] {
 	opened := *m
 	opened.audience, opened.authorize = storageNodes, authorize
 	return &opened
 }
 
-// ForJoiningNodes returns the method for the calls by which a storage node registers, or learns that it has been removed.
+// ForJoiningNodes returns the method for the calls by which a storage node registers, or learns that it has been
+// removed.
 func (m *Method[Request, Response]) ForJoiningNodes() *Method[Request, Response] {
 	opened := *m
 	opened.audience = joiningNodes
@@ -64,7 +68,8 @@ func (m *Method[Request, Response]) authorizeStorageCall(t *Transport, from Node
 	case m.audience == controlPlaneOnly:
 		return Errorf(Denied, "a storage node's certificate does not permit %s", m.name)
 	case m.audience == storageNodes && (peer.IsRemoved || peer.IsControlPlane):
-		return Errorf(Denied, "node %s has been removed or has other roles, so its certificate does not permit %s", peer.Name, m.name)
+		return Errorf(Denied, "node %s has been removed or has other roles, so its certificate does not permit %s",
+			peer.Name, m.name)
 	case m.authorize != nil:
 		if err := m.authorize(from, request); err != nil {
 			return Errorf(Denied, "a storage node's certificate does not permit this %s: %w", m.name, err)

@@ -208,7 +208,8 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	return applyChange(ctx, c.member, change)
 }
 
-// hasVerifiedCopies is maintenance.HasCopiesInSite that also has the site read its copies once, as they may have aged on stopped disks.
+// hasVerifiedCopies is maintenance.HasCopiesInSite that also has the site read its copies once, as they may have
+// aged on stopped disks.
 func (c *Controller) hasVerifiedCopies(ctx context.Context, shardID uint32, site string) (bool, error) {
 	hasCopies, err := maintenance.HasCopiesInSite(ctx, c.objects, shardID, site)
 	if !hasCopies || shardID < c.verifiedShardCount {

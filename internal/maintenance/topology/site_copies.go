@@ -30,7 +30,8 @@ func (a *Administrator) sumStoredCopies(v View, site string, includesDownNodes b
 	return totals
 }
 
-// sumSingleCopies counts the blobs with one copy in the lone site. isComplete is false until the leader of each shard has scanned it.
+// sumSingleCopies counts the blobs with one copy in the lone site. isComplete is false until the leader of each
+// shard has scanned it.
 func (a *Administrator) sumSingleCopies(v View) (totals copyTotals, isComplete bool) {
 	var shardCount uint32
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
@@ -55,18 +56,20 @@ func (a *Administrator) estimateSingleCopies(v View, site string) copyTotals {
 func (a *Administrator) annotateSingleCopies(v View, status *api.ClusterStatus) {
 	if v.HasLoneSite() {
 		totals, isComplete := a.sumSingleCopies(v)
-		status.SingleCopyCount, status.SingleCopyBytes, status.MoreMayHaveSingleCopy = totals.copyCount, totals.byteCount, !isComplete
-		status.RemovalIsTemporary = v.IsRemovalTemporary()
+		status.SingleCopyCount, status.SingleCopyBytes = totals.copyCount, totals.byteCount
+		status.MoreMayHaveSingleCopy, status.RemovalIsTemporary = !isComplete, v.IsRemovalTemporary()
 	}
 }
 
 func findSingleCopyProblems(status *api.ClusterStatus, degraded *findings) {
-	description := fmt.Sprintf("objects with one copy outside the removed site, as second copies stop at %d%% full", cluster.ExtraCopyFillPercent)
+	description := fmt.Sprintf("objects with one copy outside the removed site, as second copies stop at %d%% full",
+		cluster.ExtraCopyFillPercent)
 	if status.RemovalIsTemporary {
 		description = "objects with one copy outside the removed site, as the removal is temporary"
 	}
 	if status.MoreMayHaveSingleCopy {
-		degraded.add("objects may have one copy outside the removed site", "those from before the removal, whose scan has not ended")
+		degraded.add("objects may have one copy outside the removed site",
+			"those from before the removal, whose scan has not ended")
 	} else if status.SingleCopyCount > 0 {
 		degraded.add(description, fmt.Sprintf("%d (%s)", status.SingleCopyCount, formatBytes(status.SingleCopyBytes)))
 	}
@@ -89,7 +92,8 @@ func (a *Administrator) describeSecondCopies(plan *api.ChangePlan, v View, remov
 	}
 	plan.CopyCount, plan.ByteCount = single.copyCount, single.byteCount
 	if single.byteCount > spaceBytes {
-		plan.CopyCount, plan.ByteCount = int64(float64(single.copyCount)*float64(spaceBytes)/float64(single.byteCount)), spaceBytes
+		plan.CopyCount = int64(float64(single.copyCount) * float64(spaceBytes) / float64(single.byteCount))
+		plan.ByteCount = spaceBytes
 		AppendFormatted(&plan.Warnings, "second copies stop at %d%% full, so about %s of %s keep one copy in site %q; add storage nodes",
 			cluster.ExtraCopyFillPercent, formatBytes(single.byteCount-spaceBytes), formatBytes(single.byteCount), site)
 	}
@@ -99,7 +103,8 @@ func (a *Administrator) describeSecondCopies(plan *api.ChangePlan, v View, remov
 
 // describeSiteReturn adds what site has to receive from loneSite. Its nodes may still hold copies of deleted objects.
 func (a *Administrator) describeSiteReturn(plan *api.ChangePlan, v View, site, loneSite string) {
-	stored, single, retained := a.sumStoredCopies(v, loneSite, true), a.estimateSingleCopies(v, loneSite), a.sumStoredCopies(v, site, false)
+	stored, retained := a.sumStoredCopies(v, loneSite, true), a.sumStoredCopies(v, site, false)
+	single := a.estimateSingleCopies(v, loneSite)
 	// All blobs but the single ones are stored twice.
 	plan.CopyCount = max((stored.copyCount+single.copyCount)/loneSiteCopyCount-retained.copyCount, 0)
 	plan.ByteCount = max((stored.byteCount+single.byteCount)/loneSiteCopyCount-retained.byteCount, 0)

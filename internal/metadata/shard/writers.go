@@ -38,14 +38,16 @@ func findSequence(writer *metadatapb.Writer, sequence uint64) (position int, ope
 }
 
 // recordProgress closes the sequences that command reports as closed. It returns false if the writer has expired,
-// or if the shard has lost the writer's history: closing those sequences would make orphans of all its confirmed writes.
-// It also refuses a report that the writer cannot have made, by which a storage node could decide another's sequence, or one twice.
+// or if the shard has lost the writer's history: closing those sequences would make orphans of all its confirmed
+// writes. It also refuses a report that the writer cannot have made, by which a storage node could decide another's
+// sequence, or one twice.
 func (m *Machine) recordProgress(command *metadatapb.Command) bool {
 	known := m.getWriter(command.Writer, false)
 	if known.Id == 0 && (command.Progress.GetRegistered() || m.hasRow(makeKey(tableExpiredWriter, command.Writer, ""))) {
 		return false
 	}
-	if known.Id != 0 && m.HasVersion(format.Version4) && (known.Node != command.Node || reopensSequence(known, command.Progress)) {
+	if known.Id != 0 && m.HasVersion(format.Version4) &&
+		(known.Node != command.Node || reopensSequence(known, command.Progress)) {
 		return false
 	}
 	writer := m.getWriter(command.Writer, true)
@@ -78,7 +80,10 @@ func reopensSequence(writer *metadatapb.Writer, next *metadatapb.Progress) bool 
 		return false
 	}
 	mark := writer.Progress.GetMark()
-	return next.Mark < mark || !slices.IsSorted(next.OpenDistances) || slices.ContainsFunc(next.OpenDistances, func(distance uint64) bool {
+	if next.Mark < mark || !slices.IsSorted(next.OpenDistances) {
+		return true
+	}
+	return slices.ContainsFunc(next.OpenDistances, func(distance uint64) bool {
 		if next.Mark-distance >= mark {
 			return false
 		}

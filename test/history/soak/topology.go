@@ -94,8 +94,9 @@ func (r *run) drainNode(role string) error {
 		r.applyChange(node.Site, (*client.Client).UndrainNode, node.Name, false))
 }
 
-// removeSite removes a site that is down or cut off, lets it return while it is removed, and restores it.
-// With Force the witness is down as well, so the survivor has no quorum. After a temporary removal, one storage node returns with an empty disk.
+// removeSite removes a site that is down or cut off, lets it return while it is removed, and restores it. With
+// Force the witness is down as well, so the survivor has no quorum. After a temporary removal, one storage node
+// returns with an empty disk.
 func (r *run) removeSite(request api.ChangeRequest) error {
 	site := chooseItem(r, dataSites)
 	survivor, targets := getOtherSite(site), []string{site}
