@@ -144,6 +144,17 @@ func TestUnusualIntactFilesPass(t *testing.T) {
 	}
 }
 
+func TestKnownBugZstdPatchCountsAsDamaged(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "zstd")
+	var violation error
+	patch := compressWith(t, "cat >old; sed 1d old >new; zstd -q -c --patch-from old new 2>/dev/null", generateSAM(100))
+	if damage := findDamage(t, patch); damage != nil {
+		violation = errors.New("an intact patch " + damage.String())
+	}
+	testenv.ExpectBug(t, "N391", violation)
+}
+
 func TestOtherDataAfterTheEndIsDamage(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "gzip", "bgzip", "bzip2", "xz", "zstd")

@@ -24,7 +24,8 @@ const (
 	// earlyCheckDelay is how long a task runs before the check of its files starts beside it. A shorter one needs little of it.
 	earlyCheckDelay = 250 * time.Millisecond
 	// minAlwaysObservedBytes is the size from which the reads of an intact file are observed too, for Report.InputReads.
-	minAlwaysObservedBytes = 64 << 20
+	// That slows each seek, and saves the verification of the unread part, which takes about a second a gigabyte.
+	minAlwaysObservedBytes = 1 << 30
 )
 
 // checkedFiles has the compressed files whose reads are observed, by their paths in the sandbox. An empty file has nil.
@@ -33,6 +34,15 @@ type checkedFiles map[string]*inputcheck.File
 // isEmptyCompressedFile reports whether a file's name promises a format of which it has nothing.
 func isEmptyCompressedFile(name string, size int) bool {
 	return size == 0 && slices.Contains([]string{".gz", ".bz2", ".xz", ".zst"}, path.Ext(name))
+}
+
+// isIntactInMemory spares a task with a small index the observation of its reads.
+func isIntactInMemory(file File) bool {
+	if len(file.Data) == 0 || len(file.Data) > inputcheck.MaxSmallSize {
+		return false
+	}
+	damage, err := inputcheck.CheckSmall(file.Data)
+	return damage == nil && err == nil
 }
 
 // addFiles adds the files that a task sees in directory.
@@ -139,6 +149,7 @@ func (s *Sandbox) startInputCheck(ctx context.Context, request *sandboxpb.Reques
 		if task.Stdin != nil {
 			onDisk = onDisk[1:] // Beside a pipe, the file is a placeholder whose lease blocks each open.
 		}
+		onDisk = slices.DeleteFunc(onDisk, isIntactInMemory)
 	}
 	if err := c.files.addFiles(inputPath, onDisk); err != nil {
 		c.close()

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const (
@@ -226,23 +228,35 @@ func TestEmptyCompressedInputFailsOnlyGrepScripts(t *testing.T) {
 	s.requireTaskOutput(newNamedTask("zcat -f | wc -l", "a.gz", []byte("text\n")), "1\n")
 }
 
+func newPipedTask(t *testing.T, command string, parts ...[]byte) Task {
+	check := inputcheck.NewStream(t.Context())
+	t.Cleanup(check.Close)
+	for index, part := range parts {
+		check.StartPart(fmt.Sprint("part ", index), int64(len(part)))
+		_, _ = check.Write(part)
+	}
+	return Task{Command: command, Stdin: bytes.NewReader(slices.Concat(parts...)), StdinCheck: check}
+}
+
 func TestDamageInPipedStdinFails(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	intact := compressBytes(generateReads(1, 100))
-	newReducer := func(command string, parts ...[]byte) Task {
-		check := inputcheck.NewStream(context.Background())
-		t.Cleanup(check.Close)
-		for index, part := range parts {
-			check.StartPart(fmt.Sprint("part ", index), int64(len(part)))
-			_, _ = check.Write(part)
-		}
-		return Task{Command: command, Stdin: bytes.NewReader(slices.Concat(parts...)), StdinCheck: check}
+	s.requireTaskOutput(newPipedTask(t, "zcat | wc -l", intact, intact), "200\n")
+	s.requireDamage(newPipedTask(t, "rm absent || true; cksum", intact, intact[:500]), "part 1")
+	s.requireTaskOutput(newPipedTask(t, "head -c 100 | wc -c", intact, intact[:500]), "100\n")
+	s.requireTaskOutput(newPipedTask(t, "gzip -t || echo damaged", intact, intact[:500]), "damaged\n")
+}
+
+func TestKnownBugUnrelatedTestExcusesDamageInAPipe(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	var violation error
+	task := newPipedTask(t, "awk 'BEGIN {exit 2}' || true; cksum", compressBytes(generateReads(1, 100))[:500])
+	if _, failure := s.runTask(task); failure == nil {
+		violation = errors.New("the task succeeded on a truncated stdin")
 	}
-	s.requireTaskOutput(newReducer("zcat | wc -l", intact, intact), "200\n")
-	s.requireDamage(newReducer("rm absent || true; cksum", intact, intact[:500]), "part 1")
-	s.requireTaskOutput(newReducer("head -c 100 | wc -c", intact, intact[:500]), "100\n")
-	s.requireTaskOutput(newReducer("gzip -t || echo damaged", intact, intact[:500]), "damaged\n")
+	testenv.ExpectBug(t, "N390", violation)
 }
 
 func TestBatchLeavesADamagedInputToItsOwnRun(t *testing.T) {
