@@ -16,6 +16,9 @@
 #   _mb_stderr    the descriptor that a run marker copies, at index 0 alone
 declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_marker _mb_stderr=(2) _mb_status _mb_statuses;
 
+# An image may have any bash. Before version 5 the checks miss failures and change outputs; see journal/image-root.md.
+((BASH_VERSINFO >= 5)) || { echo "mobula: bash $BASH_VERSION is older than 5.0, so the command must be a plain pipeline, which may call bash -c or a script" >&2; exit 126; };
+
 # _mb_report KIND [SITE INDEX STATUS NAME] writes a record for Checker.AddRecord. It is short enough to be atomic.
 _mb_report() { builtin printf '%s %s %s %s %s %.256s\0' "$1" "$BASHPID" "${2-0}" "${3-0}" "${4-0}" "${5-}" >>@REPORT_PATH@; };
 
