@@ -52,4 +52,24 @@ the job fails with an error that names the key, and the row stays as it is.
 
 ## Cost
 
-A file costs one write and its share of two batches.
+A file costs one write and its share of two batches. These runs alternate on a local cluster with four storage nodes, all on four cores of a loaded machine.
+The figures are seconds, and in brackets the CPU seconds of the nodes' own processes.
+
+| Job | Version 3 | Reservations |
+| --- | --- | --- |
+| 2,000 tasks, 20 KB on stdout | 4.1 (5.2), 4.5 (6.0), 4.3 (5.6), 5.2 (6.9) | 4.4 (5.3), 4.8 (6.0), 5.2 (6.6), 5.3 (7.1) |
+| The same bytes as one published file each | 9.5 (21.8), 11.2 (26.6), 12.6 (31.3), 12.2 (30.0) | 8.5 (16.4), 9.2 (17.9), 9.9 (19.2), 7.7 (14.8) |
+| One task with 5,000 files | 7.6 (18.6), 8.0 (20.6) | 6.1 (11.9), 5.5 (11.2) |
+
+The second column also has the other changes of version 4. The write of the staged object is the one step that is still made for each file, and I have not profiled it. Passing its ticket in the reservation,
+as a result does for stdout, would remove that commit and need no change to the locks.
+
+For a minute, two loops of jobs overwrote 200 pairs of files, while one loop of jobs compared each pair and three loops of dry runs pinned the prefix:
+
+| | Torn pairs | Publishing jobs | Dry run, median and maximum |
+| --- | --- | --- | --- |
+| Version 3 | 28 in 33 jobs | 13 | 209 and 425 ms |
+| Reservations | 0 in 33 | 17 | 234 and 452 ms |
+| The same, with the schedulers killed in turn | 0 in 28 | 15 | 223 and 1,603 ms |
+
+A link tests each queued hold against the shard's reservations. Both are bounded, but their product is 2^25, which I have not timed.

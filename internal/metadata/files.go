@@ -22,7 +22,9 @@ var errKeyReserved = rpc.Errorf(rpc.NotReady, "a job is publishing a file under 
 //
 // rejections has an element for each file: nil, ErrNoSuchKey if its staged object is absent,
 // or another error if a later request may succeed.
-func (c *Client) ReserveFiles(ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch) (rejections []error, err error) {
+func (c *Client) ReserveFiles(
+	ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch,
+) (rejections []error, err error) {
 	return c.applyFileBatch(ctx, bucket.Id, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: part}}
 	})
@@ -30,7 +32,9 @@ func (c *Client) ReserveFiles(ctx context.Context, bucket *metadatapb.BucketRef,
 
 // LinkFiles makes each reserved file the current version of its key, unless an earlier call has.
 // A file's rejection is ErrNoSuchKey if its reservation or its staged object has been lost.
-func (c *Client) LinkFiles(ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch) (rejections []error, err error) {
+func (c *Client) LinkFiles(
+	ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch,
+) (rejections []error, err error) {
 	return c.applyFileBatch(ctx, bucket.Id, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: part}}
 	})
@@ -66,14 +70,16 @@ func (c *Client) ListReservingJobs(ctx context.Context) ([]string, error) {
 
 // applyFileBatch sends each shard its files, in as few entries as their bound allows.
 func (c *Client) applyFileBatch(
-	ctx context.Context, bucketID uint64, batch *metadatapb.FileBatch, newMutation func(*metadatapb.FileBatch) *metadatapb.Mutation,
+	ctx context.Context, bucketID uint64, batch *metadatapb.FileBatch,
+	newMutation func(*metadatapb.FileBatch) *metadatapb.Mutation,
 ) (rejections []error, err error) {
 	getShard := func(file *metadatapb.StagedFile) uint32 { return c.ComputeShard(bucketID, file.Key) }
 	applyPart := func(ctx context.Context, shardID uint32, files []*metadatapb.StagedFile) ([]error, error) {
 		mutation := newMutation(&metadatapb.FileBatch{
 			JobId: batch.JobId, Phase: batch.Phase, Epoch: batch.Epoch, Files: files,
 			StagingBucketId: batch.StagingBucketId, StagingPrefix: batch.StagingPrefix,
-			WaitsForHolds: batch.WaitsForHolds, MinCopyCount: batch.MinCopyCount, DeletesStagedObjects: batch.DeletesStagedObjects,
+			WaitsForHolds: batch.WaitsForHolds, MinCopyCount: batch.MinCopyCount,
+			DeletesStagedObjects: batch.DeletesStagedObjects,
 		})
 		// The reservation pays for the link too, because writes and snapshots wait for that.
 		if mutation.GetReserveFiles() != nil {

@@ -120,7 +120,7 @@ func (p *Publisher) checkOutputKeys(ctx context.Context, file *targetFile) error
 	namedKey := jobplan.NewNamedKey(p.plan, jobplan.FindBucketID(p.plan, input.Bucket), key)
 	others, err := jobplan.GetPinnedObjects(ctx, p.objects.Metadata, p.plan, namedKey)
 	if err == nil && others[0].Object != nil {
-		return newConflictError(file, fmt.Sprintf("is the key of the output of %s", jobplan.Location{Bucket: input.Bucket, Key: key}))
+		return newConflictError(file, "is the key of the output of "+jobplan.Location{Bucket: input.Bucket, Key: key}.String())
 	}
 	if !rpc.IsTransient(err) {
 		return nil // The snapshot does not cover the key.

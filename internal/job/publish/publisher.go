@@ -115,14 +115,16 @@ func (p *Publisher) NewPublication(stage uint32, rowKey, body []byte) (*Publicat
 func (p *Publisher) newPublication(stage uint32, rowKey []byte, result *jobpb.Result) *Publication {
 	publication := &Publication{stage: stage, rowKey: rowKey, formatVersion: result.FormatVersion}
 	publication.provenance = &metadatapb.Provenance{
-		JobId: p.plan.Id, Phase: jobplan.GetLastPhase(p.plan, stage), SubmitterId: p.plan.OwnerId, InputVersion: result.InputVersion,
+		JobId: p.plan.Id, Phase: jobplan.GetLastPhase(p.plan, stage), SubmitterId: p.plan.OwnerId,
+		InputVersion: result.InputVersion,
 	}
 	if stage == 0 {
 		publication.provenance.InputUrl = jobplan.ParseInputRowKey(rowKey).String()
 	}
 	for _, file := range result.Files {
 		location := GetFileLocation(p.plan, stage, rowKey, file)
-		publication.files = append(publication.files, &targetFile{OutputFile: file, FileLocation: location, publication: publication})
+		target := &targetFile{OutputFile: file, FileLocation: location, publication: publication}
+		publication.files = append(publication.files, target)
 	}
 	return publication
 }
@@ -222,14 +224,15 @@ func (p *Publisher) linkFiles(ctx context.Context, files []*targetFile) error {
 		return nil // A bucket with a reservation is not empty, so a predecessor has linked all files.
 	}
 	if index := slices.IndexFunc(rejections, func(rejection error) bool { return rejection != nil }); index >= 0 {
-		return fmt.Errorf("%w: a restore of the metadata has undone %s; submit the job again", ErrUnpublishable, files[index].FileLocation)
+		return fmt.Errorf("%w: a restore of the metadata has undone %s; submit the job again",
+			ErrUnpublishable, files[index].FileLocation)
 	}
 	return err
 }
 
 // Release ends the publications' reservations, and leaves their files staged.
 func (p *Publisher) Release(ctx context.Context, publications []*Publication) error {
-	reserving := selectPublications(publications, func(publication *Publication) bool { return publication.mayHaveReservations })
+	reserving := selectPublications(publications, func(other *Publication) bool { return other.mayHaveReservations })
 	err := p.releaseFiles(ctx, listStagedFiles(reserving), false)
 	p.endPublications(publications)
 	return err
@@ -266,7 +269,8 @@ func (p *Publisher) endPublications(publications []*Publication) {
 				delete(p.lockedKeys, file.Key)
 			}
 		}
-		publication.quota, publication.hasLockedKeys, publication.mayHaveReservations = object.QuotaReservation{}, false, false
+		publication.quota = object.QuotaReservation{}
+		publication.hasLockedKeys, publication.mayHaveReservations = false, false
 	}
 }
 

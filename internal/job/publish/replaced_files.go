@@ -67,7 +67,9 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error
 func (p *Publication) getTaskName() string { return cmp.Or(p.provenance.InputUrl, string(p.rowKey)) }
 
 // visitResults streams the successful results of a job's stage, as publications of this job.
-func (p *Publisher) visitResults(ctx context.Context, jobID string, stage uint32, visit func([]*Publication) error) error {
+func (p *Publisher) visitResults(
+	ctx context.Context, jobID string, stage uint32, visit func([]*Publication) error,
+) error {
 	return p.retry(func() error {
 		return shuffle.ScanRows(ctx, p.objects.Metadata, jobID, stage, false, func(rows []*metadatapb.TaskResult) error {
 			var publications []*Publication

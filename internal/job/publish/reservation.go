@@ -50,7 +50,7 @@ func (p *Publisher) lockKeys(publications []*Publication) (files []*targetFile) 
 		index := slices.IndexFunc(publication.files, func(file *targetFile) bool { return p.lockedKeys[file.Key] })
 		switch {
 		case index >= 0:
-			publication.WaitingReason = fmt.Sprintf("another task of the job is publishing %s", publication.files[index].FileLocation)
+			publication.WaitingReason = "another task of the job is publishing " + publication.files[index].FileLocation.String()
 			files = append(files, publication.files[index])
 		case len(p.lockedKeys)+len(publication.files) > maxLockedKeyCount:
 			publication.WaitingReason = fmt.Sprintf("the job publishes at most %d files at once", maxLockedKeyCount)

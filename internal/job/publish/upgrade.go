@@ -101,6 +101,7 @@ func (p *Publisher) copyOldFile(ctx context.Context, file *targetFile) error {
 		return err
 	}
 	file.condition = nil
-	_ = DeleteStagedFile(ctx, p.objects, p.plan, file.publication.stage, file.OutputFile) // SweepIntermediates does it otherwise.
+	// After an error SweepIntermediates deletes it.
+	_ = DeleteStagedFile(ctx, p.objects, p.plan, file.publication.stage, file.OutputFile)
 	return nil
 }

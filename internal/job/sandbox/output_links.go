@@ -34,7 +34,8 @@ type taskFailureError struct{ failure *sandboxpb.Failure }
 func (e taskFailureError) Error() string { return string(e.failure.Message) }
 
 func newInvalidOutputError(name, format string, arguments ...any) error {
-	return taskFailureError{newFailure(api.InvalidOutput, "%.1000q in $MOBULA_OUTPUT_DIR %s", name, fmt.Sprintf(format, arguments...))}
+	cause := fmt.Sprintf(format, arguments...)
+	return taskFailureError{newFailure(api.InvalidOutput, "%.1000q in $MOBULA_OUTPUT_DIR %s", name, cause)}
 }
 
 type inodeID struct{ device, number uint64 }
@@ -60,7 +61,8 @@ func (e *Execution) resolveOutputLinks() (*sandboxpb.Failure, error) {
 		return nil, nil
 	}
 	setup := e.setup
-	r := &linkResolver{workspace: &e.workspace, setup: setup, deadline: e.watchdog.start.Add(time.Duration(setup.TimeoutNanoseconds))}
+	deadline := e.watchdog.start.Add(time.Duration(setup.TimeoutNanoseconds))
+	r := &linkResolver{workspace: &e.workspace, setup: setup, deadline: deadline}
 	err := runPrivileged(r.listLinks)
 	if err == nil && len(r.linkNames) > 0 {
 		err = r.replaceLinks()
@@ -69,15 +71,16 @@ func (e *Execution) resolveOutputLinks() (*sandboxpb.Failure, error) {
 		return failed.failure, nil
 	}
 	if errors.Is(err, unix.ENOSPC) {
-		return newFailure(api.DiskLimitExceeded, "the task's node must keep %s of its disk free, and has no room for the files "+
-			"that the links in $MOBULA_OUTPUT_DIR lead to", formatBytes(setup.ReserveBytes)), nil
+		return newFailure(api.DiskLimitExceeded, "the task's node must keep %s of its disk free, and has no room "+
+			"for the files that the links in $MOBULA_OUTPUT_DIR lead to", formatBytes(setup.ReserveBytes)), nil
 	}
 	return nil, err
 }
 
 // listLinks needs capabilities, because the task's own files are stored whatever their modes.
 func (r *linkResolver) listLinks() error {
-	if err := r.visitDirectory(r.workspace.output.descriptor, "", 0); err != nil || r.usedBytes == 0 && len(r.linkNames) == 0 {
+	err := r.visitDirectory(r.workspace.output.descriptor, "", 0)
+	if err != nil || r.usedBytes == 0 && len(r.linkNames) == 0 {
 		return err
 	}
 	scratchBytes, _ := r.workspace.measureScratch()
@@ -125,7 +128,8 @@ func (r *linkResolver) visitEntry(parent int, entry, name string, depth int) err
 func (r *linkResolver) chargeBytes(size int64) error {
 	if size > r.setup.DiskLimitBytes-r.usedBytes {
 		return taskFailureError{newFailure(api.DiskLimitExceeded,
-			"task exceeded its disk limit of %s, in which each link in $MOBULA_OUTPUT_DIR counts as a copy", formatBytes(r.setup.DiskLimitBytes))}
+			"task exceeded its disk limit of %s, in which each link in $MOBULA_OUTPUT_DIR counts as a copy",
+			formatBytes(r.setup.DiskLimitBytes))}
 	}
 	if r.usedBytes += size; time.Now().After(r.deadline) {
 		return taskFailureError{newFailure(api.Timeout,
@@ -166,7 +170,9 @@ func (r *linkResolver) replaceLinks() (err error) {
 
 // openLinked follows links as the task would. The magic links and other files of /proc would describe the runner instead.
 func openLinked(parent int, entry, name string) (descriptor int, stat unix.Stat_t, err error) {
-	how := unix.OpenHow{Flags: unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOCTTY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS}
+	how := unix.OpenHow{
+		Flags: unix.O_RDONLY | unix.O_NONBLOCK | unix.O_NOCTTY | unix.O_CLOEXEC, Resolve: unix.RESOLVE_NO_MAGICLINKS,
+	}
 	descriptor, err = unix.Openat2(parent, entry, &how)
 	pathErrors := []error{unix.ENOENT, unix.ENOTDIR, unix.EACCES, unix.EPERM, unix.ELOOP, unix.ENAMETOOLONG, unix.ENXIO}
 	if slices.Contains(pathErrors, err) {
@@ -189,7 +195,8 @@ func openLinked(parent int, entry, name string) (descriptor int, stat unix.Stat_
 // copyEntry creates copyName in copyParent with what entry of parent leads to. name is the output file that it stands for.
 func (r *linkResolver) copyEntry(parent int, entry, name string, copyParent int, copyName string) error {
 	if r.entryCount++; r.entryCount > maxLinkedEntryCount {
-		return newInvalidOutputError(name, "exceeds the limit of %d files and directories that links lead to", maxLinkedEntryCount)
+		return newInvalidOutputError(name, "exceeds the limit of %d files and directories that links lead to",
+			maxLinkedEntryCount)
 	}
 	source, stat, err := openLinked(parent, entry, name)
 	if err != nil {
@@ -201,7 +208,8 @@ func (r *linkResolver) copyEntry(parent int, entry, name string, copyParent int,
 	}
 	id := inodeID{stat.Dev, stat.Ino}
 	if slices.Contains(r.ancestors, id) || len(r.ancestors) == maxDirectoryDepth {
-		return newInvalidOutputError(name, "leads to a directory that contains it, or through more than %d directories", maxDirectoryDepth)
+		return newInvalidOutputError(name, "leads to a directory that contains it, or through more than %d directories",
+			maxDirectoryDepth)
 	}
 	r.ancestors = append(r.ancestors, id)
 	defer func() { r.ancestors = r.ancestors[:len(r.ancestors)-1] }()

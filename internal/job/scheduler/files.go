@@ -129,7 +129,8 @@ func (r *runner) finishReservations(commits []commit) error {
 	if err := r.publisher.Release(r.ctx, listPublications(commits, commit.isBusy)); err != nil {
 		return err
 	}
-	return r.publisher.Discard(r.ctx, listPublications(commits, func(c commit) bool { return !isPublished(c) && !c.isBusy() }))
+	isDiscarded := func(c commit) bool { return !isPublished(c) && !c.isBusy() }
+	return r.publisher.Discard(r.ctx, listPublications(commits, isDiscarded))
 }
 
 // finishPublications links the files of rows that an earlier scheduler committed.

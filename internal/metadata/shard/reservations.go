@@ -89,7 +89,8 @@ func (m *Machine) applyToFiles(
 func (m *Machine) findOwnReservation(
 	key objectKey, batch *metadatapb.FileBatch, file *metadatapb.StagedFile,
 ) *metadatapb.Reservation {
-	if reservation := m.reservations[key]; reservation.GetJobId() == batch.JobId && reservation.GetFile().GetId() == file.Id {
+	reservation := m.reservations[key]
+	if reservation.GetJobId() == batch.JobId && reservation.GetFile().GetId() == file.Id {
 		return reservation
 	}
 	return nil
@@ -112,7 +113,9 @@ func (m *Machine) reserveFiles(bucketID uint64, batch *metadatapb.FileBatch) *me
 	})
 }
 
-func (m *Machine) checkReservation(key objectKey, batch *metadatapb.FileBatch, file *metadatapb.StagedFile) metadatapb.Code {
+func (m *Machine) checkReservation(
+	key objectKey, batch *metadatapb.FileBatch, file *metadatapb.StagedFile,
+) metadatapb.Code {
 	isHeld := func(pin *pinState) bool { return m.holdsKey(pin, key.bucketID, key.key) }
 	switch {
 	case m.reservations[key] != nil || m.pending.queues[key] != nil:
@@ -154,7 +157,9 @@ func (m *Machine) linkFiles(bucket *metadatapb.BucketRef, batch *metadatapb.File
 }
 
 // renameStagedObject moves a record to a later key of tableObject, so a scan of all blobs that is under way still meets it.
-func (m *Machine) renameStagedObject(bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch, file *metadatapb.StagedFile) bool {
+func (m *Machine) renameStagedObject(
+	bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch, file *metadatapb.StagedFile,
+) bool {
 	stagedKey, key := makeStagedKey(batch, file), makeKey(tableObject, bucket.Id, file.Key)
 	staged := getRow[metadatapb.Object](&m.rowReader, stagedKey)
 	if staged == nil {
