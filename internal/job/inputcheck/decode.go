@@ -153,7 +153,8 @@ func (d *decoder) describeDamage(format Format, cause error) *Damage {
 	offset := d.getOffset()
 	if !errors.Is(cause, io.ErrUnexpectedEOF) && !errors.Is(cause, io.EOF) {
 		reason := strings.TrimPrefix(cause.Error(), string(format)+": ")
-		return &Damage{Format: format, Offset: max(1, offset-d.margin), Reason: fmt.Sprintf("%s, before byte %d", reason, offset)}
+		reason = fmt.Sprintf("%s, before byte %d", reason, offset)
+		return &Damage{Format: format, Offset: max(1, offset-d.margin), Reason: reason}
 	}
 	if _, isMissingEnd := errors.AsType[missingEndError](cause); !isMissingEnd {
 		cause = errors.New("the file ends inside its data")
@@ -262,7 +263,8 @@ func (r *shortReadDetector) Read(buffer []byte) (int, error) {
 
 func (d *decoder) decodeZstd() (err error) {
 	if d.margin = maxMargin; d.zstdReader == nil {
-		d.zstdReader, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(uint64(d.limits.windowSize)))
+		d.zstdReader, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
+			zstd.WithDecoderMaxWindow(uint64(d.limits.windowSize)))
 	}
 	source := &shortReadDetector{reader: d.source}
 	if err == nil {

@@ -63,7 +63,8 @@ func NewFile(data []byte) *File {
 	if format == "" {
 		return nil
 	}
-	return &File{format: format, size: int64(len(data)), data: data, scan: &scan{userCount: 1, changed: make(chan struct{})}}
+	own := &scan{userCount: 1, changed: make(chan struct{})}
+	return &File{format: format, size: int64(len(data)), data: data, scan: own}
 }
 
 // OpenFile returns nil if the file is not compressed. path must stay linked until Close.

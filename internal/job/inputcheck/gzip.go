@@ -81,7 +81,8 @@ func (d *decoder) decodeGzipMember(requiresBGZF bool) (member gzipMember, _ erro
 	switch actualSize := d.getOffset() - start; {
 	case err != nil:
 		return member, err
-	case binary.LittleEndian.Uint32(trailer[:]) != checksum.Sum32(), binary.LittleEndian.Uint32(trailer[4:]) != uint32(size):
+	case binary.LittleEndian.Uint32(trailer[:]) != checksum.Sum32(),
+		binary.LittleEndian.Uint32(trailer[4:]) != uint32(size):
 		return member, errChecksum
 	case member.isBGZF && actualSize != blockSize:
 		return member, fmt.Errorf("a block has %d bytes, expected %d", actualSize, blockSize)

@@ -40,7 +40,8 @@ type streamPart struct {
 	name any
 	Range
 	damage *Damage
-	// mayContinue is set if the next part is binary and has no magic number, as are the pieces of one file that split has cut.
+	// mayContinue is set if the next part is binary and has no magic number, as are the pieces of one file that split
+	// has cut.
 	mayContinue bool
 }
 
@@ -121,7 +122,8 @@ func (s *Stream) startProcess() {
 	})
 }
 
-// FindDamage ends the check. It returns the first damage that lies in the first readSize bytes, and the name of its part.
+// FindDamage ends the check. It returns the first damage that lies in the first readSize bytes, and the name of its
+// part.
 func (s *Stream) FindDamage(ctx context.Context, readSize int64) (_ *Damage, name string, _ error) {
 	defer context.AfterFunc(ctx, s.cancel)()
 	s.finish()

@@ -21,7 +21,8 @@ import (
 // the node checks that much of each compressed file. See journal/damaged-inputs.md.
 
 const (
-	// earlyCheckDelay is how long a task runs before the check of its files starts beside it. A shorter one needs little of it.
+	// earlyCheckDelay is how long a task runs before the check of its files starts beside it. A shorter one needs little
+	// of it.
 	earlyCheckDelay = 250 * time.Millisecond
 	// minAlwaysObservedBytes is the size from which the reads of an intact file are observed too, for Report.InputReads.
 	// That slows each seek, and saves the verification of the unread part, which takes about a second a gigabyte.
@@ -80,7 +81,8 @@ func (c checkedFiles) close() {
 	}
 }
 
-// assetCheck checks all compressed assets of a job at its start, since the fast paths cannot run until they are known to be intact.
+// assetCheck checks all compressed assets of a job at its start, since the fast paths cannot run until they are
+// known to be intact.
 type assetCheck struct {
 	files checkedFiles
 	stop  context.CancelFunc
@@ -195,7 +197,9 @@ func (c *inputCheck) getInputReads(request *sandboxpb.Request, reply *sandboxpb.
 }
 
 // checkInputs follows a command that has succeeded. It waits for at most the task's timeout.
-func (s *Sandbox) checkInputs(ctx context.Context, c *inputCheck, request *sandboxpb.Request) (*sandboxpb.Failure, error) {
+func (s *Sandbox) checkInputs(
+	ctx context.Context, c *inputCheck, request *sandboxpb.Request,
+) (*sandboxpb.Failure, error) {
 	reply := s.runner.lastReply
 	if len(reply.Reads) == 0 && c.stdin == nil {
 		return nil, nil
@@ -206,12 +210,14 @@ func (s *Sandbox) checkInputs(ctx context.Context, c *inputCheck, request *sandb
 	defer context.AfterFunc(s.closing, cancel)()
 
 	finding, err := c.findDamage(ctx, request, reply, s.runner.lastStdinReadSize)
-	failure := &sandboxpb.Failure{Code: string(api.NonZeroExit), ExitCode: 1, Message: []byte(finding), Stderr: reply.Stderr}
+	failure := &sandboxpb.Failure{
+		Code: string(api.NonZeroExit), ExitCode: 1, Message: []byte(finding), Stderr: reply.Stderr,
+	}
 	switch {
 	case err != nil && errors.Is(context.Cause(ctx), errTimeout):
 		failure.Code, failure.ExitCode = string(api.Timeout), 0
-		failure.Message = fmt.Appendf(nil, "the check of the compressed data that the task has read exceeded the time limit of %v; "+
-			"raise --timeout, or use --allow-damaged-inputs", s.spec.Limits.Timeout)
+		failure.Message = fmt.Appendf(nil, "the check of the compressed data that the task has read exceeded "+
+			"the time limit of %v; raise --timeout, or use --allow-damaged-inputs", s.spec.Limits.Timeout)
 	case finding == "":
 		return nil, err
 	}
@@ -219,7 +225,9 @@ func (s *Sandbox) checkInputs(ctx context.Context, c *inputCheck, request *sandb
 }
 
 // findDamage describes the first damage that the task has read and has not tested, or returns "".
-func (c *inputCheck) findDamage(ctx context.Context, request *sandboxpb.Request, reply *sandboxpb.Reply, stdinReadSize int64) (string, error) {
+func (c *inputCheck) findDamage(
+	ctx context.Context, request *sandboxpb.Request, reply *sandboxpb.Reply, stdinReadSize int64,
+) (string, error) {
 	if c.stopEarlyCheck != nil {
 		c.stopEarlyCheck()
 	}
@@ -249,8 +257,11 @@ func (c *inputCheck) findDamage(ctx context.Context, request *sandboxpb.Request,
 	return fmt.Sprintf("the task has read %s from its stdin, which %v", name, damage), nil
 }
 
-// findUntestedDamage returns the damage of file if an untested process has met it, and no tested one. file is nil if it is empty.
-func findUntestedDamage(ctx context.Context, file *inputcheck.File, reads *sandboxpb.FileReads) (*inputcheck.Damage, error) {
+// findUntestedDamage returns the damage of file if an untested process has met it, and no tested one. file is nil if
+// it is empty.
+func findUntestedDamage(
+	ctx context.Context, file *inputcheck.File, reads *sandboxpb.FileReads,
+) (*inputcheck.Damage, error) {
 	switch {
 	case len(reads.Untested) == 0, file == nil && len(reads.Tested) > 0:
 		return nil, nil

@@ -13,8 +13,9 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
-// This is the runner's side of the rule on damaged inputs (damaged_inputs.go). It checks the files in memory before the task
-// starts. If any file may be damaged, the task takes no fast path, and the runner observes what each process reads.
+// This is the runner's side of the rule on damaged inputs (damaged_inputs.go). It checks the files in memory before
+// the task starts. If any file may be damaged, the task takes no fast path, and the runner observes what each
+// process reads.
 
 const (
 	// maxReaderCount bounds the pairs of a file and a process that are told apart. Further processes count as untested.
@@ -76,7 +77,8 @@ func (e *Execution) prepareObservation() {
 		if index == 0 && e.executor.DecodeInput(file.Data) {
 			continue
 		}
-		if damage, err := inputcheck.CheckSmall(file.Data); damage != nil || err != nil || isEmptyCompressedFile(string(file.Name), len(file.Data)) {
+		damage, err := inputcheck.CheckSmall(file.Data)
+		if damage != nil || err != nil || isEmptyCompressedFile(string(file.Name), len(file.Data)) {
 			paths = append(paths, inputPath+"/"+string(file.Name))
 		}
 	}
@@ -142,7 +144,8 @@ func (o *readObserver) listReads() (listed []*sandboxpb.FileReads) {
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		file := files[path]
 		listed = append(listed, &sandboxpb.FileReads{
-			Path: []byte(path), Tested: encodeRanges(file.tested), Checked: encodeRanges(file.checked), Untested: encodeRanges(file.untested),
+			Path:   []byte(path),
+			Tested: encodeRanges(file.tested), Checked: encodeRanges(file.checked), Untested: encodeRanges(file.untested),
 		})
 	}
 	return listed

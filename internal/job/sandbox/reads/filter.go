@@ -15,7 +15,8 @@ import (
 // dup2Number is SYS_DUP2, which arm64 lacks.
 var dup2Number = map[string]uint32{"amd64": 33, "arm64": unix.SYS_DUP3}[runtime.GOARCH]
 
-// GetFilter returns the seccomp filter that stops a tracee for Observer.InspectSyscall. Without a tracer those calls fail.
+// GetFilter returns the seccomp filter that stops a tracee for Observer.InspectSyscall. Without a tracer those calls
+// fail.
 var GetFilter = sync.OnceValue(func() *unix.SockFprog {
 	instructions, err := bpf.Assemble(buildFilter())
 	if err != nil {
@@ -28,7 +29,9 @@ var GetFilter = sync.OnceValue(func() *unix.SockFprog {
 func buildFilter() []bpf.Instruction {
 	allow, stop := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}, bpf.RetConstant{Val: unix.SECCOMP_RET_TRACE}
 	stopUnlessEqual := func(index, half, value uint32) []bpf.Instruction {
-		return []bpf.Instruction{seccomp.LoadArgument(index, half), bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipTrue: 1}, stop}
+		return []bpf.Instruction{
+			seccomp.LoadArgument(index, half), bpf.JumpIf{Cond: bpf.JumpEqual, Val: value, SkipTrue: 1}, stop,
+		}
 	}
 	stopUnlessZero := func(index uint32) []bpf.Instruction {
 		return slices.Concat(stopUnlessEqual(index, 0, 0), stopUnlessEqual(index, 1, 0))
@@ -49,6 +52,7 @@ func buildFilter() []bpf.Instruction {
 	addRule(unix.SYS_SPLICE, stopUnlessZero(1)...)
 	addRule(unix.SYS_COPY_FILE_RANGE, stopUnlessZero(1)...)
 	// The dynamic linker maps libraries with MAP_DENYWRITE.
-	addRule(unix.SYS_MMAP, seccomp.LoadArgument(3, 0), bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.MAP_ANONYMOUS | unix.MAP_DENYWRITE, SkipTrue: 1}, stop)
+	addRule(unix.SYS_MMAP, seccomp.LoadArgument(3, 0),
+		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.MAP_ANONYMOUS | unix.MAP_DENYWRITE, SkipTrue: 1}, stop)
 	return append(program, allow)
 }

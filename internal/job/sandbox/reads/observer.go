@@ -39,8 +39,8 @@ type Observer struct {
 	isBlind bool
 }
 
-// cursor is a descriptor whose offset has been seen. The bytes from start to its current offset have not been recorded yet.
-// A descriptor without a cursor has been read from 0.
+// cursor is a descriptor whose offset has been seen. The bytes from start to its current offset have not been
+// recorded yet. A descriptor without a cursor has been read from 0.
 type cursor struct {
 	pid, descriptor int
 	start           int64
