@@ -28,6 +28,20 @@ is the one that the image's dpkg database has for it. `/etc/ld.so.preload` turns
 On the host, `awk` is a link to gawk, because Debian's mawk prints 3000000001 as `3e+09`. In an image nothing is linked: it may have no gawk, the node's would not
 find its libraries, and the promise of an image is that it runs as it does elsewhere. Searching the output for mangled integers was a guess from text, and is deleted.
 
+## The image's bash
+
+The inserted checks were written against bash 5.2, and an image may have any. The tests of package `shell` ran with other builds:
+
+| Bash | Missed failures | Other outputs than plain bash | Right commands that fail |
+| --- | --- | --- | --- |
+| 4.2 | 7 | 24 | 53 |
+| 4.4 | 3, each a failed redirection of a grep in a loop | 0 | 52 |
+| 5.0 | 0 | 0 | 46 |
+| 5.1 | 0 | 0 | 40 |
+| 5.3 | 0 | 1: `<(<f)` reads the file, as in 5.2 | 0 |
+
+The failures that were read for 5.0 and 5.1 are syntax errors of their older parser, for a pipeline inside `${NAME:OFFSET}`, `$((` that starts a subshell, and the like. So the prelude refuses bash 4, which leaves such an image plain pipelines.
+
 ## Loopback
 
 One ioctl. A sandbox runs task after task in one network namespace, and a server that closes first leaves its port in TIME_WAIT, so the next task's `bind` failed

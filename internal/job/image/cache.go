@@ -218,7 +218,7 @@ func (c *Cache) loadTree(ctx context.Context, t *tree, source Source) (err error
 		}
 	}
 	// This follows the watches, so that no change falls between the two.
-	if err := loaded.verifyAll(ctx, t.getRoot(), !isNew); err != nil {
+	if err := loaded.verifyAll(ctx, &c.watcher, t.getRoot(), !isNew); err != nil {
 		c.unloadTree(t)
 		return err
 	}

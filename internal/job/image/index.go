@@ -21,6 +21,8 @@ import (
 
 const (
 	verifierCount = 4
+	// A verifier's own opens cause events. It drains them after drainInterval entries, since their loss means another full verification.
+	drainInterval = 1024
 	bufferBytes   = 256 << 10
 )
 
@@ -75,16 +77,16 @@ func newDamageError(cause error) error {
 	return fmt.Errorf("%w: %w", ErrDamaged, cause)
 }
 
-func (x *index) verifyAll(ctx context.Context, root string, readsContent bool) error {
+func (x *index) verifyAll(ctx context.Context, w *watcher, root string, readsContent bool) error {
 	positions := make([]int32, len(x.Entries))
 	for position := range positions {
 		positions[position] = int32(position)
 	}
-	return x.verifyEntries(ctx, root, positions, readsContent)
+	return x.verifyEntries(ctx, w, root, positions, readsContent)
 }
 
 // verifyEntries compares the entries at positions with the tree.
-func (x *index) verifyEntries(ctx context.Context, root string, positions []int32, readsContent bool) error {
+func (x *index) verifyEntries(ctx context.Context, w *watcher, root string, positions []int32, readsContent bool) error {
 	if readsContent {
 		// With the largest files first, the verifiers end together.
 		slices.SortFunc(positions, func(first, second int32) int { return int(x.Entries[second].Size - x.Entries[first].Size) })
@@ -100,6 +102,9 @@ func (x *index) verifyEntries(ctx context.Context, root string, positions []int3
 		group.Go(func() error {
 			v := verifier{root: directory, readsContent: readsContent, buffer: make([]byte, bufferBytes)}
 			for next := takenCount.Add(1); next <= int64(len(positions)); next = takenCount.Add(1) {
+				if next%drainInterval == 0 {
+					w.drainEvents()
+				}
 				entry := &x.Entries[positions[next-1]]
 				if err := v.verifyEntry(ctx, entry); err != nil {
 					return newDamageError(fmt.Errorf("/%s: %w", entry.Path, err))

@@ -59,7 +59,7 @@ func (l *Lease) Verify(ctx context.Context) error {
 func (l *Lease) findDamage(ctx context.Context) error {
 	index, watch := l.tree.index, l.tree.watch
 	if watch == nil {
-		return index.verifyAll(ctx, l.Directory, true)
+		return index.verifyAll(ctx, &l.cache.watcher, l.Directory, true)
 	}
 	events := l.cache.watcher.collectEvents(watch, l.firstEvent)
 	if events.change != nil {
@@ -67,7 +67,7 @@ func (l *Lease) findDamage(ctx context.Context) error {
 	}
 	if l.needsStructureScan.Swap(false) || events.areIncomplete {
 		// This opens every file if events were lost, so each counts as opened for all present leases.
-		if err := index.verifyAll(ctx, l.Directory, events.areIncomplete); err != nil {
+		if err := index.verifyAll(ctx, &l.cache.watcher, l.Directory, events.areIncomplete); err != nil {
 			l.needsStructureScan.Store(true)
 			return err
 		}
@@ -76,5 +76,5 @@ func (l *Lease) findDamage(ctx context.Context) error {
 			return nil
 		}
 	}
-	return index.verifyEntries(ctx, l.Directory, events.opened, true)
+	return index.verifyEntries(ctx, &l.cache.watcher, l.Directory, events.opened, true)
 }

@@ -66,12 +66,7 @@ func (w *watcher) open() (err error) {
 	w.directories, w.buffer = map[int32]watchedDirectory{}, make([]byte, 64<<10)
 	connection, err := w.file.SyscallConn()
 	go func() {
-		readEvents := func(uintptr) bool {
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			return w.readEvents()
-		}
-		for err == nil && connection.Read(readEvents) == nil {
+		for err == nil && connection.Read(func(uintptr) bool { return w.drainEvents() }) == nil {
 			time.Sleep(readInterval)
 		}
 	}()
@@ -136,7 +131,14 @@ func (w *watcher) unwatchTree(watch *treeWatch) {
 	}
 }
 
-// readEvents empties the queue, and reports whether it had any event. The caller holds the mutex.
+// drainEvents empties the queue, and reports whether it had any event.
+func (w *watcher) drainEvents() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.file != nil && w.readEvents()
+}
+
+// readEvents is drainEvents for a caller that holds the mutex.
 func (w *watcher) readEvents() (hasRead bool) {
 	for !w.isClosed {
 		count, err := unix.Read(w.descriptor, w.buffer)
