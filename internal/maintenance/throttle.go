@@ -1,14 +1,13 @@
 package maintenance
 
 import (
-	"github.com/mobula-store/mobula/internal/blob"
-
 	"context"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
