@@ -11,13 +11,14 @@ Measured with conda's R over a Debian base (1.6 GB, 21,490 entries) and with num
 | Sizes and ctimes of all entries | Not measured; it grows with the entries, and misses damage on the disk | Kept, without ctimes, after a failed task |
 | fs-verity or dm-verity | | Needs a file system feature or root |
 | Nothing, and a scrub in the background | None | A result could count before the scrub |
-| inotify for changes and opens, then the bytes of the files that were opened | 4 to 21 ms more than on the host, as medians of 12 jobs | Chosen |
+| inotify for changes and opens, then the bytes of the files that were opened | Up to 21 ms more than on the host in one series of 12 jobs for each command, and up to 39 ms in another | Chosen |
 
 Any change through the file system marks the tree at once. Damage below it has no event, but can matter only in a file that was opened. An entry that the disk cannot return causes no open, so a failed task also looks up all of them.
 That leaves a program that carries on after EIO from a lookup, on a file system that still passes the node's write probe.
 
 The verifier's own opens count as opens for jobs that overlap, so on a node that is never idle the set can grow to the whole image, and never beyond. Those opens could also overflow the event queue, whose loss
-causes another full verification, so the verifier drains the queue itself.
+causes another full verification, so the verifier drains the queue itself. One `Rscript` job of the first series took 10.9 s more than its task, and one on the host 1.2 s. The second series, with that change,
+had no such job, but the cause was not established: a runner at idle priority also starves on so loaded a machine.
 
 Nothing is synced. The index is written last and has a checksum, and a tree from an earlier process is verified in full, so a crash or a power loss costs at most a fetch.
 
