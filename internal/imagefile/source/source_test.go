@@ -298,11 +298,8 @@ func TestPlainHTTPIsPermittedOnlyOnLoopback(t *testing.T) {
 		"http://192.0.2.1:5000/": 0, "http://registry.invalid/": 0, "http://localhost.invalid/": 0,
 	} {
 		inner := &recordingTransport{}
-		_, err := encryptingTransport{
-			inner,
-		}.RoundTrip(
-			httptest.NewRequest(http.MethodGet, url, nil),
-		) //nolint:bodyclose // It fails.
+		request := httptest.NewRequest(http.MethodGet, url, nil)
+		_, err := encryptingTransport{inner}.RoundTrip(request) //nolint:bodyclose // It fails.
 		require.Error(t, err)
 		require.Equal(t, expectedCount, inner.requestCount, url)
 	}
