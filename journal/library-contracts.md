@@ -25,6 +25,8 @@ The cost, from `BenchmarkApplyChurn` with 100,000 operations, alternately on fou
 | Version 4 | 57.7, 59.2 | 368 |
 | Version 6 | 62.8, 62.6 | 404 |
 
+Reads gain. In a compacted database of 300,000 rows of 160 bytes, a scan took 121 and 130 ns a row instead of 176, and a lookup 3.9 and 5.9 µs instead of 5.6 and 7.0.
+
 ## A marker before its manifest (N450)
 
 The new format added marker files to the first open, which shifted the random draws of a power-loss test, and that test failed:

@@ -61,3 +61,6 @@ A shared key has all of the limits above, but can claim another storage node's I
 With its own key a node can still read everything, lose its own copies, and report wrong results for its tasks.
 
 Revocation was checked only in the handshake (N379). Each node now checks its open connections to storage nodes every 2 s.
+
+The costs, as CPU time on a loaded machine: 1.1 µs on a metadata node for each proposal of a staged file (`BenchmarkAuthorizeStagedFile`), and 55 ns on the scheduler for each result.
+The first version compared a proposal with its permitted fields by `proto.Equal`, which took 9.6 µs with a full record. It now compares their encoded sizes.

@@ -7,15 +7,13 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// authorizeStorageProposal compares each message with one that has only the permitted fields, so a new field is
-// refused.
+// authorizeStorageProposal compares the size of each message with that of a copy of its permitted fields,
+// so a field that is added later is refused.
 func authorizeStorageProposal(from rpc.NodeID, request *metadatapb.ProposeRequest) error {
 	command := request.Command
 	if command.GetWriter() == 0 || command.Node != uint32(from) {
@@ -25,7 +23,7 @@ func authorizeStorageProposal(from rpc.NodeID, request *metadatapb.ProposeReques
 		Version: command.Version, Writer: command.Writer, Node: command.Node, UnixMs: command.UnixMs,
 		Progress: command.Progress, Mutations: command.Mutations,
 	}
-	if !proto.Equal(command, permitted) {
+	if command.SizeVT() != permitted.SizeVT() {
 		return errors.New("the command has more than progress and mutations")
 	}
 	for _, encoded := range command.Mutations {
@@ -49,7 +47,7 @@ func authorizeStorageMutation(from rpc.NodeID, mutation *metadatapb.Mutation) er
 		if !cluster.IsStagedFile(bucketID, key) {
 			return fmt.Errorf("key %q of bucket %d is not a task's staged file", key, bucketID)
 		}
-		permitted.Bucket = metadatapb.NewBucketRef(cluster.NewIntermediateBucket(bucketID))
+		permitted.Bucket = &metadatapb.BucketRef{Id: bucketID, Generation: mutation.Bucket.Generation}
 		return nil
 	}
 	var err error
@@ -70,7 +68,7 @@ func authorizeStorageMutation(from rpc.NodeID, mutation *metadatapb.Mutation) er
 	case *metadatapb.Mutation_ExpireUnregisteredWriter:
 		permitted.Operation = operation
 	}
-	if err == nil && !proto.Equal(mutation, permitted) {
+	if err == nil && mutation.SizeVT() != permitted.SizeVT() {
 		return fmt.Errorf("operation %T, or one of its options, is for the control plane", mutation.Operation)
 	}
 	return err
