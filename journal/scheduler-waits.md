@@ -14,7 +14,7 @@ A cancelled job still has to write a result for each task and its final record. 
 | The copy of a file of version 3 | Fails the job without space. Otherwise the status says that a scheduler is taking over. | Fails the job | Had neither |
 | The copy of a retried job's `--init` files | Runs the command instead if there is no space | Ends | Had neither |
 | A result whose stdout key has a staged write | Has a reason | Fails as `Cancelled` | Had neither |
-| A result whose output or staged file was lost before the commit | 8 attempts | Fails as `Cancelled` | Had no bound |
+| A result whose output or staged file was lost before the commit | 8 attempts, with a backoff | Fails as `Cancelled` | Had no bound; see below |
 | The deletion of replaced files | As `retryTransient` | Completes. Each deletion names a version, so it removes no later write. | |
 | A discarded attempt | 8 attempts. A node gives up storing an output after 30 s without an outage. | Fails as `Cancelled` | |
 | A deferred attempt | Shows the node's error | The same | |
@@ -28,3 +28,9 @@ A cancelled job still has to write a result for each task and its final record. 
 | A runner that stops with an error | 3 permanent errors fail the job. After a transient one the status says that a scheduler is taking over. | The next claim reads it | |
 
 One wait has a reason and no bound, on purpose: a job whose storage nodes are all down or unfit waits for them.
+
+## N410: a node that never learned of its writer's expiry
+
+The new bound made `TestOutputOfExpiredWriterIsProducedAgain` fail with 8 attempts in 3 s, so the test had passed by repeating its task until it was lucky. A node learns that a shard has expired its writer
+only from a reply, and each output that it exports postpones its next report. So a node that finishes a task more often than once a second had all its outputs for that shard rejected, for as long as it was busy.
+A backoff alone would have passed the test, and failed the tasks of a large job. The scheduler now tells the node which shard has rejected an output, and the node reports to it at once.

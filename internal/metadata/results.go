@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -47,6 +48,14 @@ func (c *Client) ExportTicket(t *Ticket, bucketID uint64, result *metadatapb.New
 	// All nodes of a job fall idle together, and each then reports to each shard. So a large cluster spreads those reports.
 	t.writer.idleTickCount = -rand.IntN(1 + len(c.member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))/idleReportsPerTick)
 	return nil
+}
+
+// CheckWriter follows the rejection of an exported ticket. It reports to the shard in the background, and the reply replaces an expired writer.
+func (c *Client) CheckWriter(shardID uint32) {
+	c.runInBackground("check the writer", func(ctx context.Context) error {
+		_, err := c.sendCommand(ctx, shardID, nil, consensus.Majority)
+		return err
+	})
 }
 
 // FenceJob makes every shard reject the batches of the job's earlier epochs. On success both sites

@@ -264,6 +264,9 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 	for _, id := range request.RevokedAttempts {
 		j.revokeAttempt(id)
 	}
+	for _, shard := range request.RejectingShards {
+		a.config.Objects.Metadata.CheckWriter(shard)
+	}
 	if j.heldReply != nil {
 		reply(&jobpb.ExchangeResponse{}, nil)
 	} else {

@@ -2156,6 +2156,8 @@ type ExchangeRequest struct {
 	Plan            *Plan         `protobuf:"bytes,4,opt,name=plan,proto3" json:"plan,omitempty"`
 	Assignments     []*Assignment `protobuf:"bytes,5,rep,name=assignments,proto3" json:"assignments,omitempty"`
 	RevokedAttempts []uint64      `protobuf:"varint,6,rep,packed,name=revoked_attempts,json=revokedAttempts,proto3" json:"revoked_attempts,omitempty"`
+	// The shards that have rejected an output of the agent. They may have expired its writer.
+	RejectingShards []uint32 `protobuf:"varint,110,rep,packed,name=rejecting_shards,json=rejectingShards,proto3" json:"rejecting_shards,omitempty"`
 	// How long the agent may keep outcomes while it has other attempts, if that is longer than it would.
 	ReportDelayMs uint32 `protobuf:"varint,7,opt,name=report_delay_ms,json=reportDelayMs,proto3" json:"report_delay_ms,omitempty"`
 	// Unset if there is no quota.
@@ -2235,6 +2237,13 @@ func (x *ExchangeRequest) GetAssignments() []*Assignment {
 func (x *ExchangeRequest) GetRevokedAttempts() []uint64 {
 	if x != nil {
 		return x.RevokedAttempts
+	}
+	return nil
+}
+
+func (x *ExchangeRequest) GetRejectingShards() []uint32 {
+	if x != nil {
+		return x.RejectingShards
 	}
 	return nil
 }
@@ -3619,14 +3628,15 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
 	"\boverflow\x18\x04 \x01(\bR\boverflow\x12&\n" +
-	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\xbb\x03\n" +
+	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\xe6\x03\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
 	"\asession\x18\x03 \x01(\x04R\asession\x12$\n" +
 	"\x04plan\x18\x04 \x01(\v2\x10.mobula.job.PlanR\x04plan\x128\n" +
 	"\vassignments\x18\x05 \x03(\v2\x16.mobula.job.AssignmentR\vassignments\x12)\n" +
-	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12&\n" +
+	"\x10revoked_attempts\x18\x06 \x03(\x04R\x0frevokedAttempts\x12)\n" +
+	"\x10rejecting_shards\x18n \x03(\rR\x0frejectingShards\x12&\n" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
 	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\x12*\n" +

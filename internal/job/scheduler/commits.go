@@ -4,6 +4,8 @@ package scheduler
 // counts once its batch is durable in both sites. While too many results wait, no task is assigned. See journal/bulk-commit.md.
 
 import (
+	"slices"
+
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -128,6 +130,9 @@ func (m *machine) handleBatch(batch *commitBatch) {
 		if c.keeper != nil && c.keeper.session == c.session {
 			c.keeper.retainedCount--
 			c.keeper.settledAttempts = append(c.keeper.settledAttempts, c.outcome.Attempt)
+			if c.status == commitRejected {
+				m.reportRejection(c.keeper, batch.shard)
+			}
 		}
 		if c.status == commitDone {
 			m.unfinishedSize -= c.task.estimateSize()
@@ -163,13 +168,24 @@ func (m *machine) requeueCommit(c commit) {
 	}
 }
 
+// reportRejection makes n contact shard. A node whose outputs all travel with their results would not learn of its writer's expiry.
+func (m *machine) reportRejection(n *node, shard uint32) {
+	if m.markDirty(n); !slices.Contains(n.request.RejectingShards, shard) {
+		n.request.RejectingShards = append(n.request.RejectingShards, shard)
+	}
+	n.request.RevokedAttempts, n.settledAttempts = append(n.request.RevokedAttempts, n.settledAttempts...), nil
+}
+
 // restartRejectedTask runs a task again whose output or staged files were lost before the commit.
 func (m *machine) restartRejectedTask(t *task) {
 	m.retryCount++
-	if t.discardCount = min(t.discardCount+1, maxDiscardCount); t.discardCount < maxDiscardCount {
-		m.startTask(t)
-		return
+	switch t.discardCount = min(t.discardCount+1, maxDiscardCount); {
+	case m.cancellation != nil:
+		m.failTask(t, m.cancellation)
+	case t.discardCount == maxDiscardCount:
+		m.failTask(t, jobplan.NewFailure(api.Internal,
+			"%d attempts ended in a fault of the system, the last with an output that was lost before its commit", maxDiscardCount))
+	default:
+		m.delayTask(t)
 	}
-	m.failTask(t, jobplan.NewFailure(api.Internal,
-		"%d attempts ended in a fault of the system, the last with an output that was lost before its commit", maxDiscardCount))
 }

@@ -40,3 +40,16 @@ func TestRepeatedlyRejectedResultsFailTheTask(t *testing.T) {
 	}
 	require.EqualValues(t, api.Internal, rejected.failure.GetCode())
 }
+
+func TestNodeIsToldWhichShardHasRejectedItsOutput(t *testing.T) {
+	m, rejected := newMachine(0), &task{taskSpec: taskSpec{shard: 3}}
+	keeper := m.getNode(1)
+	m.unfinishedCount, keeper.session = 1, 1
+	m.queueCommit(commit{task: rejected, outcome: &jobpb.Outcome{Attempt: 7}, keeper: keeper, session: 1})
+	batch := m.takeBatches()[0]
+	batch.commits[0].status = commitRejected
+	m.handleBatch(batch)
+	exchanges, _ := m.flush()
+	require.Len(t, exchanges, 1)
+	require.Equal(t, []uint32{3}, exchanges[0].request.RejectingShards)
+}

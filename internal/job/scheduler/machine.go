@@ -271,13 +271,17 @@ func (m *machine) handleFault(a *attempt, outcome *jobpb.Outcome) {
 	case t.discardCount == maxDiscardCount:
 		m.failTask(t, jobplan.NewFailure(api.Internal, "%d attempts ended in a fault of the system, the last with: %s", maxDiscardCount, outcome.Message))
 	default:
-		backoff := minBackoff << t.backoffCount
-		if backoff < maxBackoff {
-			t.backoffCount++
-		}
-		t.state = taskDelayed
-		m.delayed = append(m.delayed, delayedTask{t, m.now + backoff})
+		m.delayTask(t)
 	}
+}
+
+func (m *machine) delayTask(t *task) {
+	backoff := minBackoff << t.backoffCount
+	if backoff < maxBackoff {
+		t.backoffCount++
+	}
+	t.state = taskDelayed
+	m.delayed = append(m.delayed, delayedTask{t, m.now + backoff})
 }
 
 func (t *task) removeHolder(n *node) {
