@@ -10,6 +10,9 @@ import (
 	"github.com/mobula-store/mobula/client"
 )
 
+// demoReduceCommand is ReduceCommand for a machine without gawk.
+const demoReduceCommand = "sum=0; while read -r count; do ((sum += count)); done; echo $sum"
+
 // RunDemo stores sample sequencing data, counts the reads that contain Motif, and prints the verified result.
 func (t *Target) RunDemo(ctx context.Context, inputCount int, output io.Writer) error {
 	inputs, err := t.storeInputs(ctx, Dataset{Count: inputCount, MinSize: baseSize, MaxSize: 64 << 10, Compressed: true}, false)
@@ -17,8 +20,8 @@ func (t *Target) RunDemo(ctx context.Context, inputCount int, output io.Writer) 
 		return err
 	}
 	spec := t.newJobSpec(MapCommand, client.FormatURL(t.bucket, inputPrefix))
-	spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: ReduceCommand})
-	t.logStep("mobula run --map %q --reduce %q %s", MapCommand, ReduceCommand, spec.Inputs[0])
+	spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: demoReduceCommand})
+	t.logStep("mobula run --map %q --reduce %q %s", MapCommand, demoReduceCommand, spec.Inputs[0])
 	start := time.Now()
 	status, err := runJob(ctx, t.getClient(1), spec)
 	if err != nil {

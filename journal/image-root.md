@@ -28,6 +28,9 @@ is the one that the image's dpkg database has for it. `/etc/ld.so.preload` turns
 On the host, `awk` is a link to gawk, because Debian's mawk prints 3000000001 as `3e+09`. In an image nothing is linked: it may have no gawk, the node's would not
 find its libraries, and the promise of an image is that it runs as it does elsewhere. Searching the output for mangled integers was a guess from text, and is deleted.
 
+The first replacement failed every task on a host without gawk. On a fresh machine that failed all 200,000 tasks of the main job, which runs no awk; no test saw it, because CI installs gawk.
+Now `awk` is a script there that names the cause and aborts. A plain exit status could be ignored by a user's script, and a crash cannot.
+
 ## The image's bash
 
 The inserted checks were written against bash 5.2, and an image may have any. The tests of package `shell` ran with other builds:

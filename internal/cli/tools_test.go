@@ -33,7 +33,7 @@ func TestToolsAndAssets(t *testing.T) {
 		for deadline := time.Now().Add(time.Minute); !strings.Contains(status, "differ") && time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 			status = requireSuccess(t, "admin", "status")
 		}
-		assert.Contains(t, status, "awk is not gawk, so tasks without an image fail, on east-storage-1, west-storage-1\n")
+		assert.Contains(t, status, "awk is not gawk, which tasks without an image need, on east-storage-1, west-storage-1\n")
 		assert.Contains(t, status, "tools on west-storage-1 differ from those on east-storage-1 (another build: awk; additional: aligner)\n")
 	})
 

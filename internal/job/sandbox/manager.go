@@ -276,7 +276,6 @@ func (m *Manager) NewSandbox(ctx context.Context, spec Spec) (*Sandbox, error) {
 		if err := m.checkChangedTools(ctx); err != nil {
 			return nil, err
 		}
-		spec.lacksGawk = !m.HasGawk()
 	}
 	return m.createSandbox(ctx, spec)
 }

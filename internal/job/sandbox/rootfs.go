@@ -199,8 +199,17 @@ func (b *rootBuilder) addSystem() {
 	// Some builds of mawk print integers above 2^31 wrongly.
 	if gawk := findProgram(systemPathValue, "gawk"); gawk != "" {
 		b.addLink(gawk, overridePath+"/awk")
+	} else {
+		b.addFile(overridePath+"/awk", missingAwkScript)
+		b.apply(overridePath+"/awk", func(path string) error { return os.Chmod(path, 0o755) })
 	}
 }
+
+// missingAwkScript aborts, because a crash fails the task even inside a script that ignores exit statuses.
+const missingAwkScript = `#!/bin/sh
+echo "awk: a task on the host needs gawk, which this node lacks; ask an administrator to install it, or use --image" >&2
+kill -ABRT $$
+`
 
 func (b *rootBuilder) addDevices() {
 	for _, device := range []string{"/dev/null", "/dev/zero", "/dev/full", "/dev/random", "/dev/urandom"} {

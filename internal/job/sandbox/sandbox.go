@@ -60,8 +60,6 @@ type Spec struct {
 	HasTerminal bool
 	// keepsPriority omits SCHED_IDLE.
 	keepsPriority bool
-	// lacksGawk fails every task.
-	lacksGawk bool
 }
 
 // Task is one run of a command.

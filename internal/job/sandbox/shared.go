@@ -34,7 +34,7 @@ type JobFiles struct {
 	hasHardLinks bool
 	// assetCheck is nil if the job allows damaged inputs.
 	assetCheck *assetCheck
-	// failure fails every task: Init failed, the assets' names clash, or the host lacks gawk.
+	// failure fails every task: Init failed, or the assets' names clash.
 	failure *api.TaskError
 }
 
@@ -97,11 +97,6 @@ func (s *Sandbox) prepareJobFiles(ctx context.Context) error {
 		if files.assetCheck, err = startAssetCheck(s.spec.Assets); err != nil {
 			return err
 		}
-	}
-	// Debian's mawk prints 3000000001 as 3e+09, and no check of a command's text or output finds every such case.
-	if s.spec.lacksGawk {
-		files.failure = &api.TaskError{Code: api.Internal, Message: "a task on the host requires gawk as its awk, " +
-			"which this node lacks; ask an administrator to install gawk, or use --image"}
 	}
 	if s.spec.InitDirectory != "" {
 		hardLinks, err := listHardLinks(s.spec.InitDirectory)

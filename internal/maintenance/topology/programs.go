@@ -32,7 +32,7 @@ func (a *Administrator) describeTools(ctx context.Context, v View) (warnings []s
 		}
 	}
 	if slices.Sort(withoutGawk); len(withoutGawk) > 0 {
-		AppendFormatted(&warnings, "awk is not gawk, so tasks without an image fail, on %s", FormatNames(withoutGawk))
+		AppendFormatted(&warnings, "awk is not gawk, which tasks without an image need, on %s", FormatNames(withoutGawk))
 	}
 	if len(namesByDigest) <= 1 {
 		return warnings
