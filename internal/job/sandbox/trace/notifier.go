@@ -12,7 +12,7 @@ import (
 // notifierDescriptor and notifierIncrement are the arguments of the handler's write call.
 var (
 	notifierDescriptor int
-	notifierIncrement  uint64 = 1
+	notifierIncrement  uint64 = 1 //nolint:unused // The handler reads it.
 )
 
 // getHandlerAddresses returns the signal handler, and the code that calls rt_sigreturn after it.
