@@ -38,7 +38,8 @@ func TestToolsAndAssets(t *testing.T) {
 	})
 
 	t.Run("awk", func(t *testing.T) {
-		assert.Contains(t, requireFailure(t, exitJobFailed, "run", "--map", "cat", "s3://tools/input"), "requires gawk")
+		// An awk that the operator has put in a tool directory is as deliberate as an image's.
+		assert.Equal(t, "7\n", requireSuccess(t, "run", "--map", "awk", "s3://tools/input"))
 	})
 
 	t.Run("asset text", func(t *testing.T) {
