@@ -54,6 +54,7 @@ Each range has its process. So only a test of a process that met the damage keep
 - klauspost's zstd takes an end of file inside a frame's magic number for a regular end, and htslib understates the size of a CRAM 2.1 header container. A test of every truncation of two joined files covers both.
 - `cat | $Z > f || echo damaged` failed: the reader is `cat`, and the test is in a subshell. A reader now also counts as tested if the reader of its stdout is.
 - `{ zcat || true; } | tail -n0` failed, because SIGPIPE ended zcat after it had read all of a small file. A tested SIGPIPE now counts.
+- `samtools view -c f chr1 || samtools view f | wc -l` succeeded with half of a truncated BAM. The tested call read the file's end and then failed for its missing index, and any tested reader of the damage covered all others. Now only a failed check or decompressor does. The price is that `samtools view f || cp f ...` fails for the copy.
 
 ## Numbers
 

@@ -163,7 +163,7 @@ func TestCommandThatTestsTheDamageKeepsItsOutcome(t *testing.T) {
 	}
 }
 
-func TestUnrelatedTestExcusesNoDamage(t *testing.T) {
+func TestUnrelatedTestHidesNoDamage(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	s.requirePrograms("samtools")
@@ -174,6 +174,8 @@ func TestUnrelatedTestExcusesNoDamage(t *testing.T) {
 		"G=grep C=cmp; $G X /dev/null || $C -s /dev/null /etc/passwd || true; samtools view -c", "samtools view -c; samtools absent || true",
 		"exec 3</input/a; samtools view -c <&3; samtools absent || true", "if sh -c 'samtools view | grep -q X'; then :; else echo 1000; fi",
 		"sh -c 'samtools view 2>/dev/null | wc -l' || true",
+		// The region query fails for its missing index, after it has read the end of the file.
+		"samtools view -c /input/a c || samtools view -c", "set +e; samtools view -c /input/a c; set -e; samtools view -c",
 	} {
 		s.requireTaskOutput(newNamedTask(command, "a", bam), "1000\n")
 		s.requireDamage(newNamedTask(command, "a", bam[:len(bam)-bgzfMarkerBytes]), "/input/a")

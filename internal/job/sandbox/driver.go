@@ -52,12 +52,14 @@ type Observer interface {
 	GetReader(pid int) Reader
 }
 
-// Reader is a process that may read a damaged input. The first two methods are valid after Executor.Run.
+// Reader is a process that may read a damaged input. IsDecompressor is valid while it runs, and the rest after Executor.Run.
 type Reader interface {
 	// HasTestedFailure reports whether the command then keeps its outcome.
 	HasTestedFailure() bool
 	// OnlyChecksInput reports whether the process has only checked a file, and has failed.
 	OnlyChecksInput() bool
+	// HasFailedToDecode reports whether it has failed as such a check, or as a decompressor of compressed data.
+	HasFailedToDecode() bool
 	IsDecompressor() bool
 }
 

@@ -131,10 +131,11 @@ func (o *readObserver) listReads() (listed []*sandboxpb.FileReads) {
 		if key.process != nil {
 			readers = append(readers, key.process)
 		}
-		switch {
-		case slices.ContainsFunc(readers, Reader.HasTestedFailure):
+		// Any other program may have failed for another reason, as samtools does without an index.
+		switch isTested := slices.ContainsFunc(readers, Reader.HasTestedFailure); {
+		case isTested && slices.ContainsFunc(readers, Reader.HasFailedToDecode):
 			file.tested = append(file.tested, ranges...)
-		case slices.ContainsFunc(readers, Reader.OnlyChecksInput):
+		case isTested || slices.ContainsFunc(readers, Reader.OnlyChecksInput):
 			file.checked = append(file.checked, ranges...)
 		default:
 			file.untested = append(file.untested, ranges...)

@@ -153,6 +153,9 @@ func (p *Process) HasTestedFailure() bool {
 // IsDecompressor reports whether p is decoding a compressed format.
 func (p *Process) IsDecompressor() bool { return p.decompressor != nil }
 
+// HasFailedToDecode reports whether p has failed as a check of a file, or as a decompressor of compressed data.
+func (p *Process) HasFailedToDecode() bool { return p.hasFailedCheck || p.mayHaveFoundDamage }
+
 // OnlyChecksInput reports whether p has only checked a file and has failed.
 func (p *Process) OnlyChecksInput() bool { return p.hasFailedCheck }
 

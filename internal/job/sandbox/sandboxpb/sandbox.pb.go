@@ -706,9 +706,9 @@ func (x *Reply) GetReads() []*FileReads {
 type FileReads struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  []byte                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	// tested are those of the processes whose failure the command tests or ignores.
+	// tested are those of the checks and decompressors whose failure the command tests or ignores.
 	Tested []int64 `protobuf:"varint,2,rep,packed,name=tested,proto3" json:"tested,omitempty"`
-	// checked are those of the other processes that only check the file, and untested all the rest.
+	// checked are those of the other processes that it tests or that only check the file, and untested all the rest.
 	Checked       []int64 `protobuf:"varint,3,rep,packed,name=checked,proto3" json:"checked,omitempty"`
 	Untested      []int64 `protobuf:"varint,4,rep,packed,name=untested,proto3" json:"untested,omitempty"`
 	unknownFields protoimpl.UnknownFields
