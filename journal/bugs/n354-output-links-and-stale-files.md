@@ -14,8 +14,10 @@ Hard links were stored already, but shared one charge, so 10,000 names of one fi
 A task without output files pays for one more listing of an empty directory, and one with files for a `stat` of each. A linked input is copied once more on the node's disk; passing the stored copy on would save that.
 
 **N351, stale files.** With `--reuse --overwrite`, an input whose file had changed its name had two files. The deletion that retries already had now covers the reused job.
-Two cases were missing from my first plan. A file that was reused in place has the provenance of a still earlier job, so the test is the input's URL and the bytes. And an input that failed in the
-reused job has no files in its results, so the search goes back to the last job that succeeded. It costs one scan of each of those jobs' results. Until the phase ends, both files exist.
+A file that was reused in place has the provenance of a still earlier job, so the test is the input's URL and the bytes. My first version went back along the reused jobs to the last one that had succeeded.
+That missed an input which a run had left out, and a script that passes one ID to every run. Now the prefix is listed, and the provenance of the files that the job does not have names the jobs to consult.
+Provenance alone would not do, because another step may publish files of the same input there. So such a job must be in the chain of reused jobs or have the same leading maps, and its results must list the key.
+That costs a listing of the prefix, a read of each foreign key, and a scan of each such job's results. Until the phase ends, both files exist.
 
 **N349, stale sidecars.** All files had the time 2000-01-01, so that no index looked older than its data. That also hid the warning of samtools for an index that was stale.
 An input and its sidecars now have their objects' times, and the files of one task are published with one time. A task's description grows by 7 bytes.

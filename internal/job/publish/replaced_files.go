@@ -24,43 +24,55 @@ type earlierJob struct {
 	isReused bool
 }
 
+// currentFiles describes the successful results of one stage of this job.
+type currentFiles struct {
+	// hasSucceeded is indexed by getTaskName.
+	hasSucceeded, hasName map[string]bool
+}
+
 // DeleteReplacedFiles follows a stage. It deletes the files that a successful task has published in an earlier job, and no longer has.
-// Those jobs are a retry's predecessors and, with --overwrite, the reused job.
+// Those jobs are a retry's predecessors and, with --reuse and --overwrite, the earlier runs of the leading maps.
 func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error {
-	if p.plan.PublishBucket == nil {
+	isRepeatedRun := p.plan.ReusedJobId != "" && p.plan.Overwrites && jobplan.HasLeadingMap(p.plan)
+	replacesRuns := isRepeatedRun && stage == 0
+	if p.plan.PublishBucket == nil || p.pinOwnerID == "" && !replacesRuns {
 		return nil
 	}
 	var earlierJobs []earlierJob
-	if err := p.retry(func() error {
-		predecessors, err := p.listPredecessors(ctx)
-		reused, reusedErr := p.listReusedJobs(ctx, stage)
-		earlierJobs = append(predecessors, reused...)
-		return cmp.Or(err, reusedErr)
-	}); err != nil || len(earlierJobs) == 0 {
+	if err := p.retry(func() (err error) { earlierJobs, err = p.listPredecessors(ctx); return err }); err != nil {
 		return err
 	}
-	hasSucceeded, isCurrent := map[string]bool{}, map[string]bool{}
-	err := p.visitResults(ctx, p.plan.Id, stage, func(publications []*Publication) error {
-		for _, publication := range publications {
-			hasSucceeded[publication.getTaskName()] = true
-			for _, file := range publication.files {
-				isCurrent[file.Name] = true
-			}
-		}
-		return nil
-	})
+	current, err := p.listCurrentFiles(ctx, stage)
+	if err == nil && replacesRuns {
+		var runs []earlierJob
+		runs, err = p.listEarlierRuns(ctx, current)
+		earlierJobs = append(earlierJobs, runs...)
+	}
 	for _, earlier := range earlierJobs {
 		if err != nil {
 			break
 		}
 		err = p.visitResults(ctx, earlier.id, stage, func(publications []*Publication) error {
 			replaced := slices.DeleteFunc(listFiles(publications), func(file *targetFile) bool {
-				return !hasSucceeded[file.publication.getTaskName()] || isCurrent[file.Name]
+				return !current.hasSucceeded[file.publication.getTaskName()] || current.hasName[file.Name]
 			})
 			return p.visitFiles(ctx, replaced, func(file *targetFile) error { return p.deleteReplacedFile(ctx, earlier, file) })
 		})
 	}
 	return err
+}
+
+func (p *Publisher) listCurrentFiles(ctx context.Context, stage uint32) (*currentFiles, error) {
+	current := &currentFiles{hasSucceeded: map[string]bool{}, hasName: map[string]bool{}}
+	return current, p.visitResults(ctx, p.plan.Id, stage, func(publications []*Publication) error {
+		for _, publication := range publications {
+			current.hasSucceeded[publication.getTaskName()] = true
+			for _, file := range publication.files {
+				current.hasName[file.Name] = true
+			}
+		}
+		return nil
+	})
 }
 
 // getTaskName identifies the publication's task within its stage, in any job.
@@ -102,8 +114,14 @@ func (p *Publisher) deleteReplacedFile(ctx context.Context, earlier earlierJob, 
 		condition.Etag = stored.FormatETag()
 		err = p.objects.DeleteObject(ctx, file.Bucket, file.Key, condition)
 	}
-	hasChanged := errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrPreconditionFailed)
-	if hasChanged || shuffle.IsBucketDeleted(err) {
+	if errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrPreconditionFailed) {
+		return nil
+	}
+	return ignoreDeletedBucket(err)
+}
+
+func ignoreDeletedBucket(err error) error {
+	if shuffle.IsBucketDeleted(err) {
 		return nil
 	}
 	return err
@@ -137,27 +155,4 @@ func (p *Publisher) listPredecessors(ctx context.Context) (predecessors []earlie
 		ids = append(ids, record.GetPinUserIds()...)
 	}
 	return predecessors, nil
-}
-
-// listReusedJobs returns the reused job if it has published under the same prefix. An input that failed in that job still
-// has the files of the job that it reused or retried, so the list goes back to one that has succeeded.
-func (p *Publisher) listReusedJobs(ctx context.Context, stage uint32) (reused []earlierJob, _ error) {
-	if !p.plan.Overwrites || stage > 0 || !jobplan.HasLeadingMap(p.plan) {
-		return nil, nil
-	}
-	for id := p.plan.ReusedJobId; id != ""; {
-		record, err := p.findRecord(ctx, id)
-		if err != nil {
-			return nil, err
-		}
-		plan := record.GetPlan()
-		if plan.GetPublishBucket().GetId() == p.plan.PublishBucket.Id && plan.PublishPrefix == p.plan.PublishPrefix {
-			reused = append(reused, earlierJob{id: id, isReused: true})
-		}
-		if !hasEndedWithoutSuccess(record) {
-			break
-		}
-		id = cmp.Or(record.RetryOfId, plan.GetReusedJobId())
-	}
-	return reused, nil
 }

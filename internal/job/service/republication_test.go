@@ -27,9 +27,22 @@ func TestReuseWithOverwriteDeletesTheFilesThatAnInputNoLongerWrites(t *testing.T
 	// The second job has reused b1 in place. A failed input keeps its files until it succeeds.
 	runAgain(map[string]string{"in/b": "\n", "in/c": "fail\n"}, api.JobFailed, "a2 c1 edited moved")
 	runAgain(map[string]string{"in/c": "c2\n"}, api.JobSucceeded, "a2 c2 edited moved")
+	// A run has left the input out.
+	allInputs := spec.Inputs
+	spec.Inputs = []string{f.getURL("in/a")}
+	runAgain(nil, api.JobSucceeded, "a2 c2 edited moved")
+	spec.Inputs = allInputs
+	subsetID := spec.Reuse
+	runAgain(map[string]string{"in/c": "c4\n"}, api.JobSucceeded, "a2 c4 edited moved")
+	// The last run is not the reused one. Another step's files of the same input stay.
+	otherStep := f.newPublishingSpec(mapPhase(`: >"$MOBULA_OUTPUT_DIR/c.stats"`))
+	otherStep.Inputs = []string{f.getURL("in/c")}
+	f.runToEnd(otherStep, api.JobSucceeded)
+	spec.Reuse = subsetID
+	runAgain(map[string]string{"in/c": "c2\n"}, api.JobSucceeded, "a2 c.stats c2 edited moved")
 	// Files under another prefix are no duplicates.
 	spec.Publish = f.getURL("other/")
-	runAgain(map[string]string{"in/c": "c3\n"}, api.JobSucceeded, "a2 c2 edited moved")
+	runAgain(map[string]string{"in/c": "c3\n"}, api.JobSucceeded, "a2 c.stats c2 edited moved")
 }
 
 func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {
