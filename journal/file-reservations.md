@@ -45,6 +45,12 @@ A hold is granted only when it covers no reserved key, and no key under a hold i
 Within a job a map still orders the tasks. Without it, a thousand tasks that write the same two names would keep taking one each. A task that finds a key locked reads that key,
 so that they all fail as soon as one has written it, instead of one in each round.
 
+## Backups
+
+A backup is one instant of all shards, but no barrier, so it could fall between two links of a task (N411). The restore drops the reservations, and a later job read a new file with an old index.
+Linking the rest at the restore is no remedy, because no backup retains staged objects, and the restore would have to find each result. So a shard refuses reservations from the beginning of a backup until it learns the snapshot's index,
+and the gateway waits until none is left. If that gateway dies, the first reservation after a minute of the shard's time releases the backup, which can then no longer finish. A restore of only some shards can still separate a task's files.
+
 ## Jobs that run across the upgrade
 
 A result of version 3 has no reservation, and its staged objects lie in any shard, so a successor copies those that remain, once. If one conflicts or has no room, or the job has been cancelled,

@@ -9,6 +9,7 @@ A cancelled job still has to write a result for each task and its final record. 
 | --- | --- | --- | --- |
 | `retryTransient` around requests to shards: the commit of a batch, the fence, the counts, the checkpoint, the final record, the usage, the rights, the reads of keys, and the reservation, link and release of files | The status shows the last error | Ends with the outage | Only the commit had a reason, and none showed once all tasks had rows |
 | A result whose files' keys are locked, held by a snapshot, or beyond a shard's or the job's bound on reservations | Names the key. The others' locks last three commits, or until a takeover. | Fails as `Cancelled` | Was a loop over claims inside the batch, with neither |
+| A result whose files wait for a backup | Has a reason, and ends within a minute | Fails as `Cancelled` | |
 | A result whose quota other writes have reserved | Names the quota. It leaves its batch, which then frees its own share. | Fails as `Cancelled` | N360 |
 | The link of a committed result | Has no condition and needs no space | Completes, under locks from before the cancel | N361 |
 | The copy of a file of version 3 | Fails the job without space. Otherwise the status says that a scheduler is taking over. | Fails the job | Had neither |

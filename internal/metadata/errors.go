@@ -49,6 +49,7 @@ var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_STALE_PLACEMENT:     ErrStalePlacement,
 	metadatapb.Code_CODE_LATE:                errLate,
 	metadatapb.Code_CODE_KEY_RESERVED:        errKeyReserved,
+	metadatapb.Code_CODE_BACKUP_PENDING:      ErrBackupPending,
 	metadatapb.Code_CODE_KEY_HELD:            ErrKeyHeld,
 	metadatapb.Code_CODE_OVERTAKEN:           ErrOvertaken,
 	metadatapb.Code_CODE_OVERLOADED:          errTooManyDeferred,

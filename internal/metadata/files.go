@@ -15,6 +15,9 @@ import (
 // ErrKeyHeld means that a snapshot is being taken of a file's key. The reservation can be requested again.
 var ErrKeyHeld = errors.New("a job's snapshot of the key is being taken")
 
+// ErrBackupPending means that no key is reserved until the snapshots of a backup have been taken.
+var ErrBackupPending = errors.New("a backup of the metadata is being taken")
+
 var errKeyReserved = rpc.Errorf(rpc.NotReady, "a job is publishing a file under the key")
 
 // ReserveFiles keeps the keys of batch.Files, which may belong to any shards, from changing until LinkFiles or ReleaseFiles.

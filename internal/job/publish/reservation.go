@@ -143,6 +143,8 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 
 func describeRejection(file *targetFile, rejection error) string {
 	switch {
+	case errors.Is(rejection, metadata.ErrBackupPending):
+		return rejection.Error()
 	case errors.Is(rejection, metadata.ErrKeyHeld):
 		return fmt.Sprintf("other jobs are pinning %s", file.FileLocation)
 	case errors.Is(rejection, metadata.ErrKeyBusy) || errors.Is(rejection, metadata.ErrPreconditionFailed):

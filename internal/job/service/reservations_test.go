@@ -19,6 +19,8 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
+	"github.com/mobula-store/mobula/internal/maintenance/recovery"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -318,4 +320,24 @@ func testFileHasTheCopiesOfItsBucket(f *fixture) {
 	require.True(f, early.tryReserve().IsLost)
 	require.NoError(f, f.stagePair("late", true).reserveFiles().linkFiles())
 	require.Len(f, f.getObject("bam").Blob.Copies, 4)
+}
+
+func TestBackupWaitsForATasksLastFile(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	first, second := f.stagePair("first", true).reserveFiles(), f.stagePair("second", true)
+	ended := make(chan error, 1)
+	go func() {
+		_, err := recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).BeginBackup(t.Context(), nil)
+		ended <- err
+	}()
+	f.waitUntil("the backup has begun", func() bool {
+		require.Empty(t, ended, "the backup has not waited for the reserved files")
+		return strings.Contains(second.tryReserve().WaitingReason, "backup")
+	})
+	time.Sleep(blockedTimeout)
+	require.Empty(t, ended, "the backup has not waited for the reserved files")
+	require.NoError(t, first.linkFiles())
+	require.NoError(t, <-ended)
+	second.reserveFiles()
 }

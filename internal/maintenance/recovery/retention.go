@@ -24,6 +24,8 @@ const (
 	// decisionTimeout bounds the wait for the outcomes of a snapshot's staged writes. It outlasts one resolution.
 	decisionTimeout      = 5 * time.Second
 	decisionPollInterval = 50 * time.Millisecond
+	// publicationTimeout bounds the wait for the files that jobs are publishing. It outlasts a scheduler's takeover.
+	publicationTimeout = 15 * time.Second
 )
 
 // BeginBackup starts the retention, and then takes a snapshot of every group. A nil maxRetainedBytes selects the
@@ -76,6 +78,9 @@ func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadata
 	if err := changeAllShards(ctx, records, begin); err != nil {
 		return nil, err
 	}
+	if err := s.waitForPublications(ctx); err != nil {
+		return nil, err
+	}
 	backup, err := s.takeSnapshots(ctx, retention.Id)
 	if err != nil {
 		return nil, err
@@ -92,6 +97,20 @@ func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadata
 		}
 		return err
 	})
+}
+
+// waitForPublications follows the beginning of a backup, after which no key is reserved. So the snapshots have either
+// all of a task's files or none.
+func (s *Service) waitForPublications(ctx context.Context) error {
+	for deadline := time.Now().Add(publicationTimeout); ; wait.Pause(ctx, decisionPollInterval) {
+		jobIDs, err := s.objects.Metadata.ListReservingJobs(ctx)
+		if err != nil || len(jobIDs) == 0 {
+			return err
+		}
+		if time.Now().After(deadline) {
+			return rpc.Errorf(rpc.NotReady, "job %s has been publishing the files of a task for %v", jobIDs[0], publicationTimeout)
+		}
+	}
 }
 
 // waitForStagedWrites returns an encoded Backup with those staged writes of a snapshot that a restore must not

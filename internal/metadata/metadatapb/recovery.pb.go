@@ -112,8 +112,10 @@ type Backup struct {
 	AbortedWrites []*blobpb.WriteID `protobuf:"bytes,11,rep,name=aborted_writes,json=abortedWrites,proto3" json:"aborted_writes,omitempty"`
 	// Set in answers only: the staged writes up to index that are undecided.
 	UndecidedWrites []*blobpb.WriteID `protobuf:"bytes,12,rep,name=undecided_writes,json=undecidedWrites,proto3" json:"undecided_writes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The shard's time when the backup began.
+	BegunMs       int64 `protobuf:"varint,110,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -228,6 +230,13 @@ func (x *Backup) GetUndecidedWrites() []*blobpb.WriteID {
 		return x.UndecidedWrites
 	}
 	return nil
+}
+
+func (x *Backup) GetBegunMs() int64 {
+	if x != nil {
+		return x.BegunMs
+	}
+	return 0
 }
 
 // RestoreCheck is the result of the last scan of a restored shard's records.
@@ -476,7 +485,7 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\rRecoveryState\x121\n" +
 	"\abackups\x18\x01 \x03(\v2\x17.mobula.metadata.BackupR\abackups\x12>\n" +
 	"\x1bobsolete_intermediate_index\x18\x02 \x01(\x04R\x19obsoleteIntermediateIndex\x123\n" +
-	"\x05check\x18\x03 \x01(\v2\x1d.mobula.metadata.RestoreCheckR\x05check\"\xaf\x03\n" +
+	"\x05check\x18\x03 \x01(\v2\x1d.mobula.metadata.RestoreCheckR\x05check\"\xca\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x17\n" +
@@ -492,7 +501,8 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\x0eretained_bytes\x18\n" +
 	" \x01(\x03R\rretainedBytes\x12;\n" +
 	"\x0eaborted_writes\x18\v \x03(\v2\x14.mobula.blob.WriteIDR\rabortedWrites\x12?\n" +
-	"\x10undecided_writes\x18\f \x03(\v2\x14.mobula.blob.WriteIDR\x0fundecidedWrites\"\xa5\x01\n" +
+	"\x10undecided_writes\x18\f \x03(\v2\x14.mobula.blob.WriteIDR\x0fundecidedWrites\x12\x19\n" +
+	"\bbegun_ms\x18n \x01(\x03R\abegunMs\"\xa5\x01\n" +
 	"\fRestoreCheck\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +

@@ -6,10 +6,12 @@ package shard
 //
 // A reservation is an exclusive lock on its key, and excludes the holds that cover the key. So at the instant of a
 // barrier no pinned key is reserved, and its snapshot has either all of a task's files or none of them.
+// Likewise no key is reserved from the beginning of a backup until its snapshots, which wait for the earlier ones.
 
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
@@ -19,6 +21,8 @@ const (
 	MaxBatchFileCount = 256
 	// maxReservationCount bounds the reservations of a shard, all of which one entry may end.
 	maxReservationCount = 1 << 15
+	// backupSnapshotTimeout is how long a backup without snapshots refuses reservations. Its gateway may have died.
+	backupSnapshotTimeout = time.Minute
 )
 
 func makeReservationKey(key objectKey) []byte {
@@ -101,6 +105,7 @@ func (m *Machine) reserveFiles(bucketID uint64, batch *metadatapb.FileBatch) *me
 	if m.getJobState(batch.JobId, false).Closed {
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
+	m.releaseOverdueBackups()
 	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
 		if m.findOwnReservation(key, batch, file) == nil {
 			if code := m.checkReservation(key, batch, file); code != metadatapb.Code_CODE_OK {
@@ -113,11 +118,27 @@ func (m *Machine) reserveFiles(bucketID uint64, batch *metadatapb.FileBatch) *me
 	})
 }
 
+func lacksSnapshot(backup *metadatapb.Backup) bool {
+	return backup.Index == 0 && !backup.HasExceededLimit
+}
+
+// releaseOverdueBackups makes them fail, since their snapshots could now fall between the links of one task.
+func (m *Machine) releaseOverdueBackups() {
+	isOverdue := func(backup *metadatapb.Backup) bool {
+		return lacksSnapshot(backup) && m.header.TimeMs-backup.BegunMs > backupSnapshotTimeout.Milliseconds()
+	}
+	if slices.ContainsFunc(m.getRecovery(false).Backups, isOverdue) {
+		m.releaseBackups(isOverdue)
+	}
+}
+
 func (m *Machine) checkReservation(
 	key objectKey, batch *metadatapb.FileBatch, file *metadatapb.StagedFile,
 ) metadatapb.Code {
 	isHeld := func(pin *pinState) bool { return m.holdsKey(pin, key.bucketID, key.key) }
 	switch {
+	case slices.ContainsFunc(m.getRecovery(false).Backups, lacksSnapshot):
+		return metadatapb.Code_CODE_BACKUP_PENDING
 	case m.reservations[key] != nil || m.pending.queues[key] != nil:
 		return metadatapb.Code_CODE_DEFERRED
 	case len(m.reservations) >= maxReservationCount:

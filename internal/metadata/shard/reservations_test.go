@@ -129,3 +129,29 @@ func TestRestoreEndsAllReservations(t *testing.T) {
 	// The staged object's copies may be gone.
 	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_NO_SUCH_KEY}, s.reserveFiles(newFileBatch("a")).ResultCodes)
 }
+
+func TestBackupRefusesReservationsUntilItsSnapshotOrItsTimeout(t *testing.T) {
+	s := newReservationScenario(t, "a", "b")
+	changeRecovery := func(change *metadatapb.RecoveryChange) metadatapb.Code {
+		return s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeRecovery{ChangeRecovery: change}}).GetCode()
+	}
+	beginBackup := func(id uint64) {
+		changeRecovery(&metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_BeginBackup{BeginBackup: &metadatapb.Backup{Id: id}}})
+		require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_BACKUP_PENDING}, s.reserveFiles(newFileBatch("b")).ResultCodes)
+	}
+	setIndex := func(id uint64) metadatapb.Code {
+		index := &metadatapb.Backup{Id: id, Index: s.index}
+		return changeRecovery(&metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_SetBackupIndex{SetBackupIndex: index}})
+	}
+	beginBackup(1)
+	require.Equal(t, metadatapb.Code_CODE_OK, setIndex(1))
+	require.Nil(t, s.reserveFiles(newFileBatch("a")))
+
+	beginBackup(2)
+	require.Nil(t, s.linkFiles("a"))
+	s.index++
+	reading := &metadatapb.ClockReading{TimeMs: backupSnapshotTimeout.Milliseconds() + 1}
+	s.applyCommand(s.index, &metadatapb.Command{Version: FormatVersion, Clock: reading})
+	require.Nil(t, s.reserveFiles(newFileBatch("b")))
+	require.Equal(t, metadatapb.Code_CODE_NO_SUCH_BACKUP, setIndex(2))
+}
