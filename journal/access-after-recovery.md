@@ -27,8 +27,8 @@ Its revocation sets a flag in the settings, which every node saves with the topo
 
 A survivor that was cut off during a revocation cannot know of it, and accepts that administrator's key for the forced removal (N440). Only requiring the issued key would close that.
 
-The deleted choice of an administrator's key was part of a version 3 command. If a control replica is killed after a restore from old replicas, and replays that command after the upgrade,
-it deletes a revoked key that version 3 kept. That needs a restore in which an administrator had no other key, and no flush before the upgrade. The state hash finds such a replica.
+The choice of an administrator's key was part of a version 3 command, and was first deleted with the rest. A control replica that replayed such a command after the upgrade
+would then have deleted a key that the others kept. It is back for those commands alone, in `backup_version3.go`.
 
 ## Smaller parts
 

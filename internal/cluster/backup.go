@@ -129,7 +129,7 @@ func amendBackup(batch *pebble.Batch, encoded []byte) error {
 	if err := machine.Load(batch); err != nil {
 		return err
 	}
-	return machine.amendMap(batch, encoded)
+	return machine.amendMap(batch, encoded, format.Current)
 }
 
 // EncodeAmendmentCommand returns the command that applies amendment to a control group which continues from an old replica.
@@ -142,7 +142,7 @@ func EncodeAmendmentCommand(amendment *clusterpb.BackupAmendment) ([]byte, error
 }
 
 // amendMap leaves an empty map empty, and saves the nodes and the topology for its initial rows. The order of its rows varies, but not their result.
-func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte) error {
+func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte, commandVersion uint32) error {
 	amendment := &clusterpb.BackupAmendment{}
 	if err := amendment.UnmarshalVT(encoded); err != nil {
 		return err
@@ -155,6 +155,9 @@ func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte) error {
 	}
 	saved, known := s.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
 	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known), listNodeRemovals(saved, known), listLaterStorageNodes(saved, known))
+	if commandVersion < format.Version4 {
+		rows = keepAdministratorKeys(rows, saved, known)
+	}
 	if amendment.KeepsLaterBuckets {
 		rows = append(rows, listLaterBuckets(saved.applyRows(saved.version, rows), known)...)
 	}

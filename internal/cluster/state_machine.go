@@ -149,7 +149,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	}
 	if amendment := command.GetAmendMap(); amendment != nil {
 		// The version stays until the epoch begins.
-		return nil, s.amendMap(batch, amendment)
+		return nil, s.amendMap(batch, amendment, commandVersion)
 	}
 	if outcome, exists, err := findEarlierOutcome(batch, s.working, command); err != nil || exists {
 		return outcome, err
