@@ -55,6 +55,13 @@ Each range has its process. So only a test of a process that met the damage keep
 - `cat | $Z > f || echo damaged` failed: the reader is `cat`, and the test is in a subshell. A reader now also counts as tested if the reader of its stdout is.
 - `{ zcat || true; } | tail -n0` failed, because SIGPIPE ended zcat after it had read all of a small file. A tested SIGPIPE now counts.
 - `samtools view -c f chr1 || samtools view f | wc -l` succeeded with half of a truncated BAM. The tested call read the file's end and then failed for its missing index, and any tested reader of the damage covered all others. Now only a failed check or decompressor does. The price is that `samtools view f || cp f ...` fails for the copy.
+- A region query whose index led beyond a truncation printed no records and succeeded: `tabix`, and samtools on CRAM, seek there, read 0 bytes and take that for the end. An empty read moved no offset.
+  A seek or `pread` beyond the end now counts as a read of the last byte. So does an absolute seek to the very end, which is where an index leads after a cut between blocks. `SEEK_END` and the relative seek of `wc -c` do not.
+- Python's `gzip` reads an empty `.gz` as no data, and only `zgrep` was covered, by its `close`. That misses a reader of stdin, which closes nothing, and counts a shell's redirection.
+  Failing every task that merely has such a file would break `[ -s FILE ]`. So if an observed file is empty, the filter stops each `read` too.
+  200,000 one-byte reads beside an empty asset took 10.4 to 11.9 s instead of 0.3 s (three runs, load average 42), or 55 µs each. Other tasks pay nothing.
+  An earlier map's stdout has the input's name and is often empty, so it is exempt.
+- The gzip filter's decoder stood in for the check of a small file that starts with plain gzip, and knows no EOF marker. It no longer does if BGZF's subfield occurs anywhere in the file.
 
 ## Numbers
 

@@ -354,6 +354,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 				return nil, err
 			}
 			next.Input, next.Stdin, next.StdinCheck, next.InputTree = new(intermediate.getFile(inputName)), nil, nil, nil
+			next.Input.IsStdout = true
 		}
 	}
 	return nil, nil

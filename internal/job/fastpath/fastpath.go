@@ -67,8 +67,7 @@ func (g *Engine) SetCommand(text string) (*shell.Command, error) {
 
 // DecodeInput reports whether data is intact gzip that the filter accepts. It keeps the output for that filter, until the end of the next Run.
 func (g *Engine) DecodeInput(data []byte) bool {
-	format := inputcheck.DetectFormat(data)
-	if g.hasDecodedInput = false; format == inputcheck.Gzip || format == inputcheck.BGZF && inputcheck.HasBGZFStructure(data) {
+	if g.hasDecodedInput = false; inputcheck.IsIntactIfDecodable(data) {
 		g.decodedInput, g.hasDecodedInput = filter.DecodeGzip(g.decodedInput, data)
 	}
 	return g.hasDecodedInput

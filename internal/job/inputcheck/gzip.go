@@ -23,6 +23,7 @@ const (
 	gzipReservedFlags = 0xe0
 
 	bgzfHeaderSize, maxBGZFBlockSize = 18, 64 << 10
+	bgzfSubfieldHeader               = "BC\x02\x00"
 )
 
 var (
@@ -123,8 +124,12 @@ func (d *decoder) readGzipHeader() (blockSize int64, err error) {
 	return blockSize, err
 }
 
-// HasBGZFStructure reports whether data is a chain of BGZF blocks that ends in an empty one. It decodes nothing.
-func HasBGZFStructure(data []byte) bool {
+// IsIntactIfDecodable reports whether data has no damage that a plain gzip decoder would miss: it is gzip without any
+// BGZF block, or a chain of BGZF blocks that ends in an empty one. It decodes nothing.
+func IsIntactIfDecodable(data []byte) bool {
+	if DetectFormat(data) == Gzip {
+		return !bytes.Contains(data, []byte(bgzfSubfieldHeader))
+	}
 	for DetectFormat(data) == BGZF {
 		size := int(findBGZFBlockSize(data[gzipHeaderSize+2 : bgzfHeaderSize]))
 		if size >= len(data) {
@@ -137,12 +142,11 @@ func HasBGZFStructure(data []byte) bool {
 
 // findBGZFBlockSize returns 0 unless the subfields of a member's extra field include BGZF's.
 func findBGZFBlockSize(extra []byte) int64 {
-	const subfieldHeader = "BC\x02\x00"
-	for len(extra) >= len(subfieldHeader)+2 {
-		if bytes.HasPrefix(extra, []byte(subfieldHeader)) {
-			return 1 + int64(binary.LittleEndian.Uint16(extra[len(subfieldHeader):]))
+	for len(extra) >= len(bgzfSubfieldHeader)+2 {
+		if bytes.HasPrefix(extra, []byte(bgzfSubfieldHeader)) {
+			return 1 + int64(binary.LittleEndian.Uint16(extra[len(bgzfSubfieldHeader):]))
 		}
-		extra = extra[min(len(extra), len(subfieldHeader)+int(binary.LittleEndian.Uint16(extra[2:]))):]
+		extra = extra[min(len(extra), len(bgzfSubfieldHeader)+int(binary.LittleEndian.Uint16(extra[2:]))):]
 	}
 	return 0
 }

@@ -1,11 +1,11 @@
 package sandbox
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"path"
 	"slices"
 	"sync"
@@ -29,12 +29,22 @@ const (
 	minAlwaysObservedBytes = 1 << 30
 )
 
+// compressedSuffixes promise a format in which no file is empty.
+var compressedSuffixes = []string{".gz", ".bgz", ".tgz", ".bam", ".bcf", ".cram", ".bz2", ".xz", ".zst"}
+
 // checkedFiles has the compressed files whose reads are observed, by their paths in the sandbox. An empty file has nil.
 type checkedFiles map[string]*inputcheck.File
 
 // isEmptyCompressedFile reports whether a file's name promises a format of which it has nothing.
-func isEmptyCompressedFile(name string, size int) bool {
-	return size == 0 && slices.Contains([]string{".gz", ".bz2", ".xz", ".zst"}, path.Ext(name))
+func isEmptyCompressedFile(file File) bool {
+	if len(file.Data) > 0 || file.IsStdout || !slices.Contains(compressedSuffixes, path.Ext(file.Name)) {
+		return false
+	}
+	if file.Path == "" {
+		return true
+	}
+	info, err := os.Stat(file.Path)
+	return err == nil && info.Size() == 0
 }
 
 // isIntactInMemory spares a task with a small index the observation of its reads.
@@ -57,7 +67,7 @@ func (c checkedFiles) addFiles(directory string, files []File) (err error) {
 		}
 		if checked != nil && checked.IsKnownIntact() && checked.GetSize() < minAlwaysObservedBytes {
 			checked.Close()
-		} else if checked != nil || file.Path == "" && isEmptyCompressedFile(file.Name, len(file.Data)) {
+		} else if checked != nil || isEmptyCompressedFile(file) {
 			c[directory+"/"+file.Name] = checked
 		}
 	}
@@ -134,6 +144,8 @@ type inputCheck struct {
 	files  checkedFiles
 	assets *assetCheck
 	stdin  *inputcheck.Stream
+	// inlineFiles are those that the runner checks first.
+	inlineFiles []File
 	// stopEarlyCheck, if set, returns when the check beside the task no longer uses files.
 	stopEarlyCheck func()
 }
@@ -152,6 +164,8 @@ func (s *Sandbox) startInputCheck(ctx context.Context, request *sandboxpb.Reques
 			onDisk = onDisk[1:] // Beside a pipe, the file is a placeholder whose lease blocks each open.
 		}
 		onDisk = slices.DeleteFunc(onDisk, isIntactInMemory)
+	} else if task.Input != nil {
+		c.inlineFiles = append([]File{*task.Input}, task.Sidecars...)
 	}
 	if err := c.files.addFiles(inputPath, onDisk); err != nil {
 		c.close()
@@ -197,9 +211,7 @@ func (c *inputCheck) getInputReads(request *sandboxpb.Request, reply *sandboxpb.
 }
 
 // checkInputs follows a command that has succeeded. It waits for at most the task's timeout.
-func (s *Sandbox) checkInputs(
-	ctx context.Context, c *inputCheck, request *sandboxpb.Request,
-) (*sandboxpb.Failure, error) {
+func (s *Sandbox) checkInputs(ctx context.Context, c *inputCheck) (*sandboxpb.Failure, error) {
 	reply := s.runner.lastReply
 	if len(reply.Reads) == 0 && c.stdin == nil {
 		return nil, nil
@@ -209,7 +221,7 @@ func (s *Sandbox) checkInputs(
 	defer cancel()
 	defer context.AfterFunc(s.closing, cancel)()
 
-	finding, err := c.findDamage(ctx, request, reply, s.runner.lastStdinReadSize)
+	finding, err := c.findDamage(ctx, reply, s.runner.lastStdinReadSize)
 	failure := &sandboxpb.Failure{
 		Code: string(api.NonZeroExit), ExitCode: 1, Message: []byte(finding), Stderr: reply.Stderr,
 	}
@@ -225,19 +237,20 @@ func (s *Sandbox) checkInputs(
 }
 
 // findDamage describes the first damage that the task has read and has not tested, or returns "".
-func (c *inputCheck) findDamage(
-	ctx context.Context, request *sandboxpb.Request, reply *sandboxpb.Reply, stdinReadSize int64,
-) (string, error) {
+func (c *inputCheck) findDamage(ctx context.Context, reply *sandboxpb.Reply, stdinReadSize int64) (string, error) {
 	if c.stopEarlyCheck != nil {
 		c.stopEarlyCheck()
 	}
-	for _, inline := range request.Files {
-		_ = c.files.addFiles(inputPath, []File{{Name: string(inline.Name), Data: inline.Data}}) // Only a Path can fail.
+	if err := c.files.addFiles(inputPath, c.inlineFiles); err != nil {
+		return "", err
 	}
 	for _, reads := range reply.Reads {
-		file := c.files[string(reads.Path)]
-		if c.assets != nil {
-			file = cmp.Or(file, c.assets.files[string(reads.Path)])
+		file, isChecked := c.files[string(reads.Path)]
+		if !isChecked && c.assets != nil {
+			file, isChecked = c.assets.files[string(reads.Path)]
+		}
+		if !isChecked {
+			continue
 		}
 		damage, err := findUntestedDamage(ctx, file, reads)
 		if err != nil {

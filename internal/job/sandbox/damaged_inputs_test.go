@@ -210,20 +210,59 @@ func TestRegionQueryFailsOnlyForDamageThatItMeets(t *testing.T) {
 		s.requireDamage(newQuery("c2", corrupt), "/input/"+test.name)
 		s.requireDamage(newQuery("", corrupt), "/input/"+test.name)
 		s.requireDamage(newQuery("c3", intact[:len(intact)*3/4]), "/input/"+test.name)
+		s.requireDamage(newQuery("c3", intact[:len(intact)/3]), "/input/"+test.name)
 		s.requireDamage(newQuery("", intact[:len(intact)-test.markerBytes]), "/input/"+test.name)
 	}
 }
 
-func TestEmptyCompressedInputFailsOnlyGrepScripts(t *testing.T) {
+func TestAccessBeyondATruncationFails(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s := f.newSandbox(Spec{})
+	s.requirePrograms("python3", "bgzip")
+	intact := s.generateData(samWriter+" | bgzip", nil)
+	newDiskTask := func(command string, data []byte) Task {
+		return Task{Command: command, Input: &File{Name: "a", Path: f.writeBlob(data)}}
+	}
+	truncated := intact[:len(intact)-bgzfMarkerBytes]
+	for _, call := range []string{"lseek(0, n, 0)", "lseek(0, n + 9, 1)", "pread(0, 1, n)", "preadv(0, [bytearray(1)], n + 9)"} {
+		command := `python3 -c "import os; n = os.fstat(0).st_size; os.` + call + `"`
+		s.requireTaskOutput(newDiskTask(command, intact), "")
+		s.requireDamage(newDiskTask(command, truncated), "/input/a")
+	}
+	s.requireTaskOutput(newDiskTask(`python3 -c "import os; os.lseek(0, 0, 2)"`, truncated), "")
+}
+
+func TestSmallGzipMemberHidesNoMissingEOFMarker(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
-	s.requirePrograms("xzgrep")
+	s.requirePrograms("bgzip")
+	intact := s.generateData("echo a | gzip; echo b | bgzip", nil)
+	s.requireTaskOutput(newNamedTask("zcat", "a", intact), "a\nb\n")
+	s.requireDamage(newNamedTask("zcat", "a", intact[:len(intact)-bgzfMarkerBytes]), "/input/a")
+}
+
+func TestEmptyCompressedInputFailsItsReaders(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s := f.newSandbox(Spec{})
+	s.requirePrograms("xzgrep", "python3")
+	for _, command := range []string{silentReader, silentReader + " /input/a.gz", "cat | zgrep -c X", "cat >f", "md5sum"} {
+		s.requireDamage(newNamedTask(command, "a.gz", nil), "/input/a.gz")
+		tree := []File{{Name: "a.gz", Path: f.writeBlob(nil)}}
+		s.requireDamage(Task{Command: "exec </input/a.gz; " + command, InputTree: tree}, "/input/a.gz")
+		_, failure := s.runTask(Task{Command: command, Input: &File{Name: "a.gz", IsStdout: true}})
+		require.Nil(t, failure, command)
+	}
 	for _, command := range []string{"zgrep -c X", "sh -c 'zgrep -c X /input/a.gz | cat'"} {
 		s.requireAnyFailure(newNamedTask(command, "a.gz", nil))
 		s.requireTaskOutput(newNamedTask(command, "a.gz", compressBytes(nil)), "0\n")
 	}
 	s.requireAnyFailure(newNamedTask("xzgrep -c X /input/a.xz", "a.xz", nil))
-	for _, command := range []string{"zcat -f | wc -l", "cat | zgrep -c X", "set +e; zgrep -c X", "echo | gzip >f.gz; zgrep -c X f.gz"} {
+	for _, command := range []string{
+		"zcat -f | wc -l", "zcat -f </input/a.gz | wc -l", "set +e; zgrep -c X", "echo | gzip >f.gz; zgrep -c X f.gz",
+		"if [ -s /input/a.gz ]; then zcat; else echo 0; fi", "gzip -t || wc -l",
+	} {
 		s.requireTaskOutput(newNamedTask(command, "a.gz", nil), "0\n")
 	}
 	s.requireTaskOutput(newNamedTask("zgrep -c X", "a", nil), "0\n")
@@ -259,6 +298,17 @@ func TestKnownBugUnrelatedTestExcusesDamageInAPipe(t *testing.T) {
 		violation = errors.New("the task succeeded on a truncated stdin")
 	}
 	testenv.ExpectBug(t, "N390", violation)
+}
+
+func TestKnownBugFailureToDecompressAPipeCountsAsDamage(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	var violation error
+	if _, failure := s.runTask(newTask("sh -c 'cat /input/* | zcat || cat /input/*'", []byte("text\n"))); failure != nil {
+		require.Contains(t, failure.Message, "truncated or corrupt")
+		violation = errors.New("the task failed on an intact input")
+	}
+	testenv.ExpectBug(t, "N470", violation)
 }
 
 func TestBatchLeavesADamagedInputToItsOwnRun(t *testing.T) {

@@ -30,6 +30,8 @@ type readerKey struct {
 	process Reader
 	// stdoutName is what /proc calls the stdout of the process.
 	stdoutName string
+	// acceptsEmptyFile is set for a decompressor whose own status tells whether an empty file is damage.
+	acceptsEmptyFile bool
 }
 
 // readObserver is the trace.SyscallObserver of a task.
@@ -78,7 +80,7 @@ func (e *Execution) prepareObservation() {
 			continue
 		}
 		damage, err := inputcheck.CheckSmall(file.Data)
-		if damage != nil || err != nil || isEmptyCompressedFile(string(file.Name), len(file.Data)) {
+		if damage != nil || err != nil || isEmptyCompressedFile(File{Name: string(file.Name), Data: file.Data}) {
 			paths = append(paths, inputPath+"/"+string(file.Name))
 		}
 	}
@@ -88,10 +90,10 @@ func (e *Execution) prepareObservation() {
 }
 
 func (o *readObserver) recordRead(read reads.Read) {
-	if read.Start == read.End && !o.isDecompressorOfGrep(read.PID) {
-		return
+	key := readerKey{path: read.Path, process: o.processes.GetReader(read.PID), stdoutName: readDescriptorName(read.PID, 1)}
+	if read.End == 0 && key.process != nil {
+		key.acceptsEmptyFile = key.process.IsDecompressor() && !isChildOfGrep(read.PID)
 	}
-	key := readerKey{read.Path, o.processes.GetReader(read.PID), readDescriptorName(read.PID, 1)}
 	if o.ranges[key] == nil && len(o.ranges) >= maxReaderCount {
 		key = readerKey{path: read.Path}
 	}
@@ -111,13 +113,12 @@ func limitRanges(ranges []inputcheck.Range) []inputcheck.Range {
 	return ranges
 }
 
-// isDecompressorOfGrep reports whether zgrep or a similar script has started pid. Those pass -f without their user's
+// isChildOfGrep reports whether zgrep or a similar script has started pid. Those pass -f without their user's
 // request, with which a decompressor accepts an empty file.
-func (o *readObserver) isDecompressorOfGrep(pid int) bool {
+func isChildOfGrep(pid int) bool {
 	parentPID := parseField(new(procBuffer).read("/proc/"+strconv.Itoa(pid)+"/status"), "\nPPid:")
 	parentName, _ := os.ReadFile("/proc/" + strconv.FormatInt(parentPID, 10) + "/comm")
-	reader := o.processes.GetReader(pid)
-	return reader != nil && reader.IsDecompressor() && strings.HasSuffix(string(parentName), "grep\n")
+	return strings.HasSuffix(string(parentName), "grep\n")
 }
 
 // listReads follows Executor.Run.
@@ -135,7 +136,7 @@ func (o *readObserver) listReads() (listed []*sandboxpb.FileReads) {
 		switch isTested := slices.ContainsFunc(readers, Reader.HasTestedFailure); {
 		case isTested && slices.ContainsFunc(readers, Reader.HasFailedToDecode):
 			file.tested = append(file.tested, ranges...)
-		case isTested || slices.ContainsFunc(readers, Reader.OnlyChecksInput):
+		case isTested, key.acceptsEmptyFile, slices.ContainsFunc(readers, Reader.OnlyChecksInput):
 			file.checked = append(file.checked, ranges...)
 		default:
 			file.untested = append(file.untested, ranges...)

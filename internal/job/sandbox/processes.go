@@ -8,8 +8,6 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/mobula-store/mobula/internal/job/sandbox/reads"
 )
 
 // maxEventsPerRound bounds the stops and exits that the runner handles before it serves the pipes and the watchdog again.
@@ -41,7 +39,7 @@ func (e *Execution) Start(stage Stage, program Program, descriptors []int) error
 	e.startTracing()
 	options := spawnOptions{tracer: e.tracer}
 	if e.readObserver != nil {
-		options.filter = reads.GetFilter()
+		options.filter = e.readObserver.GetFilter()
 	}
 	child, err := spawnProcess(program, descriptors, options)
 	if err != nil {

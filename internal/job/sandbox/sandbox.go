@@ -29,6 +29,8 @@ type File struct {
 	Path string
 	// ModifiedUnixMs is the modification time that a task sees, unless it is zero or the file is an input without sidecars.
 	ModifiedUnixMs int64
+	// IsStdout marks the output of an earlier command, whose Name says nothing about its format.
+	IsStdout bool
 }
 
 // Limits apply to each task. All are positive.
@@ -226,7 +228,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		err = ctx.Err()
 	}
 	if err == nil && result == nil {
-		result, err = s.checkInputs(ctx, check, request)
+		result, err = s.checkInputs(ctx, check)
 	}
 	if err != nil {
 		return s.handleError(err)

@@ -1,6 +1,7 @@
 package reads
 
 import (
+	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,18 +16,39 @@ import (
 // dup2Number is SYS_DUP2, which arm64 lacks.
 var dup2Number = map[string]uint32{"amd64": 33, "arm64": unix.SYS_DUP3}[runtime.GOARCH]
 
-// GetFilter returns the seccomp filter that stops a tracee for Observer.InspectSyscall. Without a tracer those calls
-// fail.
-var GetFilter = sync.OnceValue(func() *unix.SockFprog {
-	instructions, err := bpf.Assemble(buildFilter())
+var (
+	getOffsetFilter = sync.OnceValue(func() *unix.SockFprog { return assembleFilter() })
+	// No offset shows a read of an empty file.
+	getEveryReadFilter = sync.OnceValue(func() *unix.SockFprog {
+		return assembleFilter(unix.SYS_READ, unix.SYS_READV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE)
+	})
+)
+
+// GetFilter returns the seccomp filter that stops a tracee for InspectSyscall. Without a tracer those calls fail.
+// The observed files must exist at the first call.
+func (o *Observer) GetFilter() *unix.SockFprog {
+	if o.filter != nil {
+		return o.filter
+	}
+	o.filter = getOffsetFilter()
+	for path := range o.cursors {
+		if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+			o.filter = getEveryReadFilter()
+		}
+	}
+	return o.filter
+}
+
+func assembleFilter(extraNumbers ...uint32) *unix.SockFprog {
+	instructions, err := bpf.Assemble(buildFilter(extraNumbers))
 	if err != nil {
 		panic(err)
 	}
 	return &unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))}
-})
+}
 
 // buildFilter leaves the architecture to the sandbox's own filter, whose refusals take precedence.
-func buildFilter() []bpf.Instruction {
+func buildFilter(extraNumbers []uint32) []bpf.Instruction {
 	allow, stop := bpf.RetConstant{Val: unix.SECCOMP_RET_ALLOW}, bpf.RetConstant{Val: unix.SECCOMP_RET_TRACE}
 	stopUnlessEqual := func(index, half, value uint32) []bpf.Instruction {
 		return []bpf.Instruction{
@@ -41,10 +63,10 @@ func buildFilter() []bpf.Instruction {
 		program = append(program, bpf.JumpIf{Cond: bpf.JumpEqual, Val: number, SkipFalse: uint8(len(tests) + 1)})
 		program = append(append(program, tests...), allow)
 	}
-	for _, number := range []uint32{
+	for _, number := range append([]uint32{
 		unix.SYS_CLOSE, unix.SYS_CLOSE_RANGE, dup2Number, unix.SYS_DUP3, unix.SYS_EXECVE, unix.SYS_EXECVEAT,
 		unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_IO_SUBMIT,
-	} {
+	}, extraNumbers...) {
 		addRule(number, stop)
 	}
 	addRule(unix.SYS_LSEEK, slices.Concat(stopUnlessZero(1), stopUnlessEqual(2, 0, unix.SEEK_CUR))...)

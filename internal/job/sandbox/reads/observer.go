@@ -1,8 +1,8 @@
 // Package reads tells which bytes of some files each traced process has read.
 //
-// A process never stops at read. It stops before it moves or gives up a descriptor's offset, which then shows how far
-// it has read, and at the calls that read without that offset. Whatever is uncertain counts as read. See
-// journal/damaged-inputs.md.
+// A process does not stop at read, unless a file is empty. It stops before it moves or gives up a descriptor's offset,
+// which then shows how far it has read, and at the calls that read without that offset. Whatever is uncertain counts as
+// read. See journal/damaged-inputs.md.
 package reads
 
 import (
@@ -20,7 +20,8 @@ import (
 // kcmpFile makes kcmp compare two open file descriptions.
 const kcmpFile = 0
 
-// Read is a range of a file. It is empty only if the process has closed a file that is empty.
+// Read is a range of a file. A read or a seek beyond the end counts as a read of the last byte, since it shows where the
+// file ends. The range is empty only if the file is.
 type Read struct {
 	Path       string
 	Start, End int64
@@ -37,6 +38,7 @@ type Observer struct {
 	record     func(Read)
 	// isBlind is set once everything has been recorded as read.
 	isBlind bool
+	filter  *unix.SockFprog
 }
 
 // cursor is a descriptor whose offset has been seen. The bytes from start to its current offset have not been
@@ -62,15 +64,15 @@ func NewObserver(paths []string, record func(Read)) *Observer {
 	return o
 }
 
-// InspectSyscall precedes a call that GetFilter has stopped.
+// InspectSyscall precedes a call that the filter has stopped.
 func (o *Observer) InspectSyscall(pid, threadID int, number uint32, arguments [6]uint64) {
 	findFile := func(index int) *openFile { return o.findFile(pid, threadID, int(int32(arguments[index]))) }
 	switch number {
 	case unix.SYS_CLOSE:
+		o.releaseFile(findFile(0), pid)
+	case unix.SYS_READ, unix.SYS_READV:
 		if file := findFile(0); file != nil && file.size == 0 {
-			o.record(Read{Path: file.path, PID: pid})
-		} else {
-			o.releaseFile(file, pid)
+			o.recordRange(file, pid, 0, 1)
 		}
 	case unix.SYS_LSEEK:
 		if file := findFile(0); file != nil {
@@ -84,9 +86,9 @@ func (o *Observer) InspectSyscall(pid, threadID int, number uint32, arguments [6
 	case unix.SYS_PREADV, unix.SYS_PREADV2:
 		o.recordRange(findFile(0), pid, int64(arguments[3]), math.MaxUint64)
 	case unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
-		o.recordRange(findFile(0), pid, 0, math.MaxUint64)
+		o.recordTransfer(findFile(0), pid, arguments[1])
 	case unix.SYS_SENDFILE:
-		o.recordRange(findFile(1), pid, 0, math.MaxUint64)
+		o.recordTransfer(findFile(1), pid, arguments[2])
 	case unix.SYS_IO_SUBMIT:
 		o.recordEverything()
 	case unix.SYS_CLOSE_RANGE, unix.SYS_EXECVE, unix.SYS_EXECVEAT:
@@ -135,10 +137,18 @@ func (o *Observer) RemoveProcess(pid int) {
 
 // recordRange accepts a nil file, and the offset -1 with which preadv2 uses the descriptor's.
 func (o *Observer) recordRange(file *openFile, pid int, start int64, length uint64) {
-	if file == nil || start < 0 || start >= file.size || length == 0 {
+	if file == nil || start < 0 || length == 0 {
 		return
 	}
+	start = min(start, max(0, file.size-1))
 	o.record(Read{Path: file.path, Start: start, End: start + int64(min(length, uint64(file.size-start))), PID: pid})
+}
+
+// recordTransfer accepts a nil file. Without offsetAddress, the call moves the descriptor's offset as read does.
+func (o *Observer) recordTransfer(file *openFile, pid int, offsetAddress uint64) {
+	if offsetAddress != 0 || file != nil && file.size == 0 {
+		o.recordRange(file, pid, 0, math.MaxUint64)
+	}
 }
 
 func (o *Observer) recordEverything() {
@@ -190,6 +200,11 @@ func (o *Observer) seekFile(file *openFile, target int64, whence int32) {
 	case unix.SEEK_SET:
 	default:
 		target = min(target, file.offset) // SEEK_DATA and SEEK_HOLE move to target or beyond it, or fail.
+	}
+	// A relative seek to the very end only measures or skips the file, as in wc -c.
+	isAbsoluteSeekToEnd := whence == unix.SEEK_SET && target == file.size
+	if target > file.size || isAbsoluteSeekToEnd && target > 0 {
+		o.recordRange(file, file.pid, target, 1)
 	}
 	if _, shared := o.findCursors(file); target >= 0 {
 		for _, c := range append(shared, own) {
