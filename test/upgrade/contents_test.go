@@ -278,15 +278,37 @@ func (c *contents) requireGrants() {
 	require.Equal(c.t, "AccessDenied", client.GetErrorCode(err))
 }
 
-// requireJobOutputs checks that job id succeeds over the pinned inputs, and keeps the outputs that the release committed for originalID.
-func (c *contents) requireJobOutputs(id, originalID string) {
+// requireJobOutputs checks that job id succeeds over the pinned inputs, and keeps the outputs that the release committed for it.
+func (c *contents) requireJobOutputs(id string) {
 	c.waitForJob(id, api.JobSucceeded)
 	outputs := c.readOutputs(id)
 	require.Len(c.t, outputs, jobInputCount)
 	for input, output := range outputs {
 		require.Regexp(c.t, "^pinned "+input[len(input)-2:]+`\nattempt \d+\n$`, string(output))
 	}
-	for input, expected := range c.resultsBeforeUpgrade[originalID] {
+	for input, expected := range c.resultsBeforeUpgrade[id] {
 		require.Equal(c.t, string(expected), string(outputs[input]))
 	}
+}
+
+// requireRerunOutputs checks that the retry of the release's job originalID has run every input again, and has left the
+// outputs of originalID unchanged.
+func (c *contents) requireRerunOutputs(retryID, originalID string) {
+	c.requireJobOutputs(retryID)
+	status, err := c.East.GetJobStatus(c.t.Context(), retryID)
+	require.NoError(c.t, err)
+	require.Zero(c.t, status.ReusedCount)
+	for _, result := range c.listResults(retryID) {
+		require.False(c.t, result.Reused, result.Input)
+		outputBucket, key, err := client.ParseURL(result.Output)
+		require.NoError(c.t, err)
+		record, err := c.East.StatObject(c.t.Context(), outputBucket, key)
+		require.NoError(c.t, err)
+		require.Equal(c.t, retryID, record.Provenance.JobID, result.Output)
+	}
+	outputs := c.readOutputs(retryID)
+	for input, earlierOutput := range c.resultsBeforeUpgrade[originalID] {
+		require.NotEqual(c.t, string(earlierOutput), string(outputs[input]), "each attempt writes another number")
+	}
+	require.Equal(c.t, c.resultsBeforeUpgrade[originalID], c.readOutputs(originalID))
 }

@@ -93,8 +93,8 @@ func testReleaseClusterOpensWhole(t *testing.T, r release) {
 			c.completeUpload(c.openUpload, c.firstPart)
 			c.requireVersions()
 			c.requireGrants()
-			c.requireJobOutputs(c.runningJob, c.runningJob)
-			c.requireJobOutputs(retryID, c.failedJob)
+			c.requireJobOutputs(c.runningJob)
+			c.requireRerunOutputs(retryID, c.failedJob)
 
 			_, err = c.East.CollectGarbage(ctx)
 			require.NoError(t, err)
