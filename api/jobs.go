@@ -86,9 +86,12 @@ type JobSpec struct {
 	// SplitBytes makes the leading maps run over pieces of about this size. It requires RecordLines or SplitFormat.
 	SplitBytes  int64 `json:"split_bytes,omitempty"`
 	RecordLines int   `json:"record_lines,omitempty"`
-	// SplitFormat keeps records whole and repeats the header in every piece. NoHeader declares that a CSV or TSV has none.
+	// SplitFormat keeps records whole and repeats the header in every piece.
 	SplitFormat SplitFormat `json:"split_format,omitempty"`
-	NoHeader    bool        `json:"no_header,omitempty"`
+	// The header of a CSV or TSV is its first record. NoHeader declares that it has none, and HeaderLines that it is
+	// that many leading lines. Without either, an input fails if its first record may not be its header.
+	NoHeader    bool `json:"no_header,omitempty"`
+	HeaderLines int  `json:"header_lines,omitempty"`
 }
 
 // MaxAssetFileCount bounds the files of all assets of a job.

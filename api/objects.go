@@ -44,6 +44,7 @@ type Provenance struct {
 	RecordLines int            `json:"record_lines,omitempty"`
 	SplitFormat SplitFormat    `json:"split_format,omitempty"`
 	NoHeader    bool           `json:"no_header,omitempty"`
+	HeaderLines int            `json:"header_lines,omitempty"`
 }
 
 // AssetVersion describes an asset as a job saw it.

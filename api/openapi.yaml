@@ -756,6 +756,7 @@ components:
         record_lines: {type: integer}
         split_format: {type: string}
         no_header: {type: boolean}
+        header_lines: {type: integer}
     AssetVersion:
       type: object
       properties:
@@ -918,6 +919,7 @@ components:
         record_lines: {type: integer, description: The lines of a record. No header is repeated.}
         split_format: {type: string, enum: [fastq, fasta, csv, tsv, vcf, sam], description: Keep records whole and repeat the header in every piece.}
         no_header: {type: boolean, description: The csv or tsv inputs have no header.}
+        header_lines: {type: integer, description: The number of leading lines that are the header of the csv or tsv inputs. By default it is the first record.}
     Phase:
       type: object
       required: [type, command]

@@ -69,3 +69,16 @@ What was wrong at first:
 - The second holder verified one range around all its reads. With the header, that would have been the whole file up to each piece. It verifies each range.
 
 A table without a header cannot be told from one whose columns are named by numbers, so it is declared too, with `--no-header`. A plan of version 3 without `--record-lines` declares nothing, and runs each input as one piece.
+
+## The header of a table
+
+The first rule for CSV and TSV still chose the header among the leading lines by their field counts. A comment with one comma above two columns, a `sep=;` line, a title above two columns,
+and a `#` header above a row without its optional column each dropped or repeated one row in each piece, and the job succeeded.
+
+| Rule | Objection |
+| --- | --- |
+| The `#` lines and the record after them | Repeats a data row under a `#chrom` header. |
+| Always require the number of lines | Safe, but the common table with one header line needs a second flag. |
+| The first record, or `--header-lines N`; content can only refuse | Refuses some valid tables: R's row names, columns named by numbers, `NA` in the first row's only numeric column. |
+
+Chosen: the last. A wrong sign now costs one flag instead of a wrong count. A table of text alone that lacks a header, or has a title as wide as its rows, is identical to a table with one header line, and is split as one.

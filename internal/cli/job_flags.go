@@ -49,6 +49,11 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.StringVar((*string)(&f.spec.SplitFormat), "split-format", "",
 		"with --split, keep the records of `FORMAT` whole and repeat its header in every piece: fastq, fasta, csv, tsv, vcf or sam")
 	flags.BoolVar(&f.spec.NoHeader, "no-header", false, "with --split-format csv or tsv, declare that the inputs have no header")
+	flags.Func("header-lines", "with --split-format csv or tsv, declare that the first `N` lines are the header",
+		func(text string) (err error) {
+			f.spec.HeaderLines, err = parseCount(text)
+			return err
+		})
 	f.assets = addSandboxFlags(command, &f.spec.Image, &f.spec.Init, &f.spec.Sidecars, &f.spec.Environment, &f.spec.Limits)
 	flags.BoolVar(&f.spec.AllowPartial, "allow-partial", false, "run reduce phases even though some inputs failed")
 	flags.BoolVar(&f.spec.AllowDamagedInputs, "allow-damaged-inputs", false, allowDamagedInputsUsage)

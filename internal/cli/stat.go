@@ -82,6 +82,8 @@ func describeSplit(origin *api.Provenance) string {
 	switch {
 	case origin.NoHeader:
 		return fmt.Sprintf("%s, %s without a header", size, origin.SplitFormat)
+	case origin.HeaderLines > 0:
+		return fmt.Sprintf("%s, %s with a header of %d lines", size, origin.SplitFormat, origin.HeaderLines)
 	case origin.SplitFormat != "":
 		return fmt.Sprintf("%s, %s", size, origin.SplitFormat)
 	case origin.RecordLines > 0:

@@ -147,7 +147,10 @@ func (s *splitRun) inspectInput() (err error) {
 }
 
 func getSplitFormat(plan *jobpb.Plan) split.Format {
-	return split.Format{Name: api.SplitFormat(plan.SplitFormat), RecordLineCount: plan.RecordLineCount, LacksHeader: plan.SplitLacksHeader}
+	return split.Format{
+		Name: api.SplitFormat(plan.SplitFormat), RecordLineCount: plan.RecordLineCount,
+		LacksHeader: plan.SplitLacksHeader, HeaderLineCount: plan.HeaderLineCount,
+	}
 }
 
 // runPieces starts each piece as soon as there is a slot, and collects the finished ones in order.

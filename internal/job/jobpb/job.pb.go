@@ -516,6 +516,8 @@ type Plan struct {
 	RecordLineCount  int64  `protobuf:"varint,49,opt,name=record_line_count,json=recordLineCount,proto3" json:"record_line_count,omitempty"`
 	SplitFormat      string `protobuf:"bytes,250,opt,name=split_format,json=splitFormat,proto3" json:"split_format,omitempty"`
 	SplitLacksHeader bool   `protobuf:"varint,251,opt,name=split_lacks_header,json=splitLacksHeader,proto3" json:"split_lacks_header,omitempty"`
+	// Zero unless the length of a table's header is declared.
+	HeaderLineCount int64 `protobuf:"varint,460,opt,name=header_line_count,json=headerLineCount,proto3" json:"header_line_count,omitempty"`
 	// Covers the distinct INPUT arguments, with the output prefix and with the publish prefix. Empty before format version 4.
 	DestinationDigests []uint64 `protobuf:"fixed64,252,rep,packed,name=destination_digests,json=destinationDigests,proto3" json:"destination_digests,omitempty"`
 	// The first inputs as they were submitted, for display, and the number of the others.
@@ -769,6 +771,13 @@ func (x *Plan) GetSplitLacksHeader() bool {
 		return x.SplitLacksHeader
 	}
 	return false
+}
+
+func (x *Plan) GetHeaderLineCount() int64 {
+	if x != nil {
+		return x.HeaderLineCount
+	}
+	return 0
 }
 
 func (x *Plan) GetDestinationDigests() []uint64 {
@@ -3444,7 +3453,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\"\n" +
-	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\x81\f\n" +
+	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\xae\f\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3485,7 +3494,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"piece_size\x180 \x01(\x03R\tpieceSize\x12*\n" +
 	"\x11record_line_count\x181 \x01(\x03R\x0frecordLineCount\x12\"\n" +
 	"\fsplit_format\x18\xfa\x01 \x01(\tR\vsplitFormat\x12-\n" +
-	"\x12split_lacks_header\x18\xfb\x01 \x01(\bR\x10splitLacksHeader\x120\n" +
+	"\x12split_lacks_header\x18\xfb\x01 \x01(\bR\x10splitLacksHeader\x12+\n" +
+	"\x11header_line_count\x18\xcc\x03 \x01(\x03R\x0fheaderLineCount\x120\n" +
 	"\x13destination_digests\x18\xfc\x01 \x03(\x06R\x12destinationDigests\x12!\n" +
 	"\fshown_inputs\x18< \x03(\tR\vshownInputs\x12.\n" +
 	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +

@@ -321,6 +321,13 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HeaderLineCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeaderLineCount))
+		i--
+		dAtA[i] = 0x1c
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.DestinationDigests) > 0 {
 		for iNdEx := len(m.DestinationDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -3644,6 +3651,9 @@ func (m *Plan) SizeVT() (n int) {
 	if len(m.DestinationDigests) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.DestinationDigests)*8)) + len(m.DestinationDigests)*8
 	}
+	if m.HeaderLineCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeaderLineCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6551,6 +6561,25 @@ func (m *Plan) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DestinationDigests", wireType)
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderLineCount", wireType)
+			}
+			m.HeaderLineCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeaderLineCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -15516,6 +15545,25 @@ func (m *Plan) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DestinationDigests", wireType)
+			}
+		case 460:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeaderLineCount", wireType)
+			}
+			m.HeaderLineCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeaderLineCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -78,6 +78,10 @@ func (p *parsedSpec) parseSplit(spec *api.JobSpec) error {
 	switch {
 	case spec.NoHeader && !split.IsTable(spec.SplitFormat):
 		return rpc.Errorf(rpc.Invalid, "no-header requires split-format csv or tsv")
+	case spec.HeaderLines != 0 && (spec.NoHeader || !split.IsTable(spec.SplitFormat)):
+		return rpc.Errorf(rpc.Invalid, "header-lines requires split-format csv or tsv, and excludes no-header")
+	case spec.HeaderLines < 0 || spec.HeaderLines > maxRecordLineCount:
+		return rpc.Errorf(rpc.Invalid, "header-lines %d is outside 1 to %d", spec.HeaderLines, maxRecordLineCount)
 	case spec.SplitBytes == 0 && !hasDeclaration:
 		return nil
 	case spec.SplitBytes == 0:
@@ -97,6 +101,7 @@ func (p *parsedSpec) parseSplit(spec *api.JobSpec) error {
 	}
 	p.plan.PieceSize, p.plan.RecordLineCount = spec.SplitBytes, int64(spec.RecordLines)
 	p.plan.SplitFormat, p.plan.SplitLacksHeader = string(spec.SplitFormat), spec.NoHeader
+	p.plan.HeaderLineCount = int64(spec.HeaderLines)
 	return nil
 }
 

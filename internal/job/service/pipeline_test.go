@@ -357,6 +357,8 @@ func testPipelineRefusals(f *fixture) {
 		"either record-lines":         func(spec *api.JobSpec) { spec.SplitBytes, spec.RecordLines, spec.SplitFormat = 1<<20, 1, api.SplitVCF },
 		"is not fastq":                func(spec *api.JobSpec) { spec.SplitBytes, spec.SplitFormat = 1<<20, "bam" },
 		"no-header requires":          func(spec *api.JobSpec) { spec.SplitBytes, spec.SplitFormat, spec.NoHeader = 1<<20, api.SplitVCF, true },
+		"header-lines requires":       func(spec *api.JobSpec) { spec.SplitBytes, spec.SplitFormat, spec.HeaderLines = 1<<20, api.SplitVCF, 1 },
+		"header-lines -1":             func(spec *api.JobSpec) { spec.SplitBytes, spec.SplitFormat, spec.HeaderLines = 1<<20, api.SplitCSV, -1 },
 		"split requires a job": func(spec *api.JobSpec) {
 			spec.SplitBytes, spec.RecordLines, spec.Phases = 1<<20, 1, []api.Phase{reducePhase("cat", 1)}
 		},

@@ -39,6 +39,7 @@ func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Pro
 	provenance.Image = formatStoredImage(plan)
 	provenance.SplitBytes, provenance.RecordLines = plan.PieceSize, int(plan.RecordLineCount)
 	provenance.SplitFormat, provenance.NoHeader = api.SplitFormat(plan.SplitFormat), plan.SplitLacksHeader
+	provenance.HeaderLines = int(plan.HeaderLineCount)
 	for _, summary := range plan.AssetSummaries {
 		provenance.Assets = append(provenance.Assets, api.AssetVersion{URL: summary.Url, Digest: summary.Digest, Version: summary.Version})
 	}
@@ -53,7 +54,7 @@ func getProvenancePlan(plan *jobpb.Plan) *jobpb.Plan {
 	kept := &jobpb.Plan{
 		Id: plan.Id, Init: truncateText(plan.Init, maxProvenanceBytes), Limits: plan.Limits, Sidecars: plan.Sidecars,
 		AssetSummaries: plan.AssetSummaries, PieceSize: plan.PieceSize, RecordLineCount: plan.RecordLineCount,
-		Images:      plan.Images,
+		Images: plan.Images, HeaderLineCount: plan.HeaderLineCount,
 		SplitFormat: plan.SplitFormat, SplitLacksHeader: plan.SplitLacksHeader, DestinationDigests: listDestinationDigests(plan),
 	}
 	for _, assignment := range plan.Environment {

@@ -42,7 +42,8 @@ func computeMapDigest(plan *jobpb.Plan) []byte {
 		others = append(others, fmt.Sprintf("joins bytes %t", plan.JoinsBytes))
 	}
 	if plan.SplitFormat != "" {
-		others = append(others, fmt.Sprintf("split format %s %t", plan.SplitFormat, plan.SplitLacksHeader))
+		others = append(others,
+			fmt.Sprintf("split format %s %t %d", plan.SplitFormat, plan.SplitLacksHeader, plan.HeaderLineCount))
 	}
 	slices.Sort(others)
 	digest := sha256.Sum256(fmt.Appendf(nil, "%q %q %q %q %d %d %d",

@@ -92,6 +92,8 @@ func testSplitRepeatsTheHeader(f *fixture) {
 	require.Equal(f, "513\n487\n", f.readOutputs(status.ID))
 	spec.NoHeader, spec.Reuse = true, status.ID
 	require.Equal(f, "512\n487\n", f.runJob(spec), "a result of another format is not reused")
+	spec.NoHeader, spec.HeaderLines = false, 3
+	require.Equal(f, "515\n487\n", f.runJob(spec), "a result of another header is not reused")
 }
 
 // The pieces last long enough to fill the slots of the task's node, so the other holder gets some.

@@ -26,10 +26,11 @@ func generateTable(random *rand.Rand, name api.SplitFormat, newline string) (s s
 	delimiter := map[api.SplitFormat]string{api.SplitCSV: chooseText(random, ",", ";"), api.SplitTSV: "\t"}[name]
 	s.format = Format{Name: name, LacksHeader: random.IntN(4) == 0}
 	if !s.format.LacksHeader {
-		s.header = chooseText(random, "", "\n", "# version 2"+newline, "##a"+newline+"#b,,"+newline) +
-			chooseText(random, "id", `"i`+newline+`d"`, "0") + delimiter + "1" + delimiter + "note" + newline
-		if random.IntN(4) == 0 {
-			s.header = "#chrom" + delimiter + "start" + delimiter + "end" + newline
+		s.header = chooseText(random, "", "\n") + chooseText(random, "id", `"i`+newline+`d"`) + delimiter + "a" + delimiter + "note" + newline
+		if random.IntN(2) == 0 {
+			s.header = chooseText(random, "", "# version 2,\""+newline, "sep=;"+newline, "Run 7"+newline+newline) +
+				chooseText(random, s.header, "#chrom"+delimiter+"1"+newline)
+			s.format.HeaderLineCount = int64(strings.Count(s.header, "\n"))
 		}
 	}
 	for range random.IntN(80) {
@@ -37,6 +38,9 @@ func generateTable(random *rand.Rand, name api.SplitFormat, newline string) (s s
 		for index := range fields {
 			fields[index] = chooseText(random, "7", `5" disk`, `""`, `"a`+newline+`b"`, `"a""`+newline+`""b"`, `"`+newline+newline+`"`,
 				`"x,;`+"\t"+`"`, `"`+strings.Repeat("y"+newline, random.IntN(100))+`"`)
+		}
+		if len(s.groups) == 0 {
+			fields[random.IntN(3)] = "7"
 		}
 		s.groups = append(s.groups, strings.Join(fields, delimiter)+newline)
 	}
@@ -158,12 +162,54 @@ func TestOtherContentThanTheDeclaredFormatIsRefused(t *testing.T) {
 		{api.SplitFASTQ, records + wrapped, "four lines"},
 		{api.SplitFASTQ, records + "\n" + records, "blank line"},
 		{api.SplitFASTA, records, "not FASTA"},
-		{api.SplitCSV, "Run 7\n\na,b,c\n1,2,3\n", "title"},
 	} {
 		for _, file := range [][]byte{[]byte(test.text), compressMember([]byte(test.text), nil)} {
 			_, _, err := listPieces(file, 200, Format{Name: test.name})
 			require.ErrorIs(t, err, ErrMalformed)
 			require.ErrorContains(t, err, test.expected)
+		}
+	}
+}
+
+func TestAmbiguousTableHeaderMustBeDeclared(t *testing.T) {
+	for _, test := range []struct{ header, row, expectedCause string }{
+		{"gene,count\n", "g,1\n", ""},
+		{"\n,count\n", "g,1\n", ""},
+		{"gene;count\n", "g;1,5\n", ""},
+		{"gene,note\n", "g,\n", ""},
+		{"gene\n", "g\n", ""},
+		{"# made by X, version 2\ngene,count\n", "g,1\n", "starts with #"},
+		{"#clade,count,species\n", "g,1\n", "starts with #"},
+		{"#gene,count\n", "g,1\n", "starts with #"},
+		{"gene,count\n#types,numeric\n", "g,1\n", "starts with #"},
+		{"sep=;\ngene;count\n", "g;1\n", "sep= line"},
+		{"sep=,\ngene,name\n", "g,a\n", "sep= line"},
+		{"Run 7\ngene,name\n", "g,a\n", "title"},
+		{"Run 7,\n\ngene,name\n", "g,a\n", "title"},
+		{"Run 7\nLane 2\ngene;name\n", "g;a\n", "title"},
+		{"Counts, run 7\ngene;name\n", "g;a\n", "title"},
+		{"count\n", "g,1\n", "field count is 1"},
+		{"Counts, run 7\ngene,count\n", "g,1\n", "second may belong to the header"},
+		{"country,1990\n", "g,1\n", "may be data"},
+		{"", "g,-1.5e3\n", "may be data"},
+	} {
+		for _, newline := range []string{"\n", "\r\n"} {
+			s := sample{
+				format: Format{Name: api.SplitCSV}, header: byteOrderMark + strings.ReplaceAll(test.header, "\n", newline),
+				groups: slices.Repeat([]string{strings.ReplaceAll(test.row, "\n", newline)}, 100),
+			}
+			file := []byte(s.header + strings.Join(s.groups, ""))
+			pieces, _, err := listPieces(file, 70, s.format)
+			if test.expectedCause != "" {
+				require.ErrorIs(t, err, ErrMalformed, test.header)
+				require.ErrorContains(t, err, test.expectedCause, test.header)
+				require.ErrorContains(t, err, "--header-lines N, or give --no-header")
+				s.format.HeaderLineCount, s.format.LacksHeader = int64(strings.Count(test.header, "\n")), test.header == ""
+				pieces, _, err = listPieces(file, 70, s.format)
+			}
+			require.NoError(t, err, test.header)
+			require.Greater(t, len(pieces), 1)
+			s.checkPieces(t, slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), test.header)
 		}
 	}
 }

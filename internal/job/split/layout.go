@@ -22,8 +22,9 @@ const (
 type Format struct {
 	Name            api.SplitFormat
 	RecordLineCount int64
-	// LacksHeader applies to CSV and TSV.
-	LacksHeader bool
+	// LacksHeader and HeaderLineCount apply to CSV and TSV. Without either, the header is the first record.
+	LacksHeader     bool
+	HeaderLineCount int64
 }
 
 // Layout is a Format and what the start of one file adds to it.
@@ -110,85 +111,6 @@ func (r *lineReader) skipMarkedLines(markers string) {
 	for first := r.peekByte(); first >= 0 && strings.IndexByte(markers+"\r\n", byte(first)) >= 0; first = r.peekByte() {
 		r.copyLine(nil)
 	}
-}
-
-// tableRow describes one of the first records of a table.
-type tableRow struct {
-	endOffset int64
-	// fieldCount is 0 at the end of the file. usedCount leaves out the empty last fields.
-	fieldCount, usedCount int
-	isComment             bool
-}
-
-// readTableRow skips blank lines and reads a record, or a line that starts with #.
-func readTableRow(r *lineReader, delimiter byte) (row tableRow) {
-	if r.skipMarkedLines(""); r.err == nil {
-		row.fieldCount, row.isComment = 1, r.peekByte() == '#'
-	}
-	var state quoteState
-	countFields := func(data []byte) {
-		for _, value := range data {
-			if value == delimiter && state != inQuotes {
-				row.fieldCount++
-			} else if value != '\r' && value != '\n' {
-				row.usedCount = row.fieldCount
-			}
-			state = state.advanceByte(value, delimiter)
-		}
-	}
-	for r.copyLine(countFields); state == inQuotes && !row.isComment && r.err == nil; {
-		r.copyLine(countFields)
-	}
-	row.endOffset = r.offset
-	return row
-}
-
-// findTableHeader returns the first record that does not start with #. If the line before it
-// starts with # and has as many fields, as "#chrom start end" has, it returns that line.
-func findTableHeader(r *lineReader, delimiter byte) (header, next tableRow) {
-	var comment tableRow
-	for header = readTableRow(r, delimiter); header.isComment; {
-		comment, header = header, readTableRow(r, delimiter)
-	}
-	if comment.usedCount > 1 && comment.usedCount == header.fieldCount {
-		return comment, header
-	}
-	return header, readTableRow(r, delimiter)
-}
-
-// readTableHeader keeps the delimiters that the first record has, if any. The one that gives it the most fields ends
-// the header.
-func (l *Layout) readTableHeader(file *io.SectionReader) error {
-	var header, next tableRow
-	var delimiters []byte
-	for _, delimiter := range []byte(l.Delimiters) {
-		stream, _, err := openContent(file)
-		if err != nil {
-			return err
-		}
-		r := newLineReader(stream, io.Discard)
-		r.skipByteOrderMark()
-		first, second := findTableHeader(r, delimiter)
-		if ignoreEOF(r.err) != nil {
-			return r.err
-		}
-		if first.fieldCount > 1 {
-			delimiters = append(delimiters, delimiter)
-		}
-		if cmp.Or(first.fieldCount-header.fieldCount, second.fieldCount-next.fieldCount) > 0 || header.endOffset == 0 {
-			header, next = first, second
-		}
-	}
-	if l.Delimiters = cmp.Or(string(delimiters), l.Delimiters); l.LacksHeader {
-		return nil
-	}
-	// The header of a table with row names has one field less than its rows.
-	if l.HeaderSize = header.endOffset; header.usedCount == 1 && next.usedCount > 2 {
-		return fmt.Errorf("%w: its first record has 1 field and its second %d, so the first may be a title "+
-			"and not the header; remove the title or start it with #, or name the columns",
-			ErrMalformed, next.usedCount)
-	}
-	return nil
 }
 
 // writeHeader writes what precedes the records of a piece.

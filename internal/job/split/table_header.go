@@ -1,0 +1,130 @@
+package split
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"regexp"
+)
+
+const (
+	// sampledRowCount is the number of a table's first records that show its delimiters and check its header.
+	sampledRowCount = 32
+	// maxNumberSize is the start of a field that is matched with numberPattern.
+	maxNumberSize = 64
+)
+
+var numberPattern = regexp.MustCompile(`^ *"?[-+]?[.,]?\d[\d.,]*([eE][-+]?\d+)?"? *$`)
+
+// tableRow describes one of the first records of a table.
+type tableRow struct {
+	endOffset int64
+	// usedCount is fieldCount without the empty last fields.
+	fieldCount, usedCount int
+	isComment, hasNumber  bool
+}
+
+// readTableRow reads a record, or a line that starts with #.
+func readTableRow(r *lineReader, delimiter byte) tableRow {
+	row := tableRow{fieldCount: 1, isComment: r.peekByte() == '#'}
+	var state quoteState
+	var field []byte
+	endField := func() { row.hasNumber, field = row.hasNumber || numberPattern.Match(field), field[:0] }
+	countFields := func(data []byte) {
+		for _, value := range data {
+			if value == delimiter && state != inQuotes {
+				row.fieldCount++
+				endField()
+			} else if value != '\r' && value != '\n' {
+				row.usedCount, field = row.fieldCount, append(field, value)[:min(len(field)+1, maxNumberSize)]
+			}
+			state = state.advanceByte(value, delimiter)
+		}
+	}
+	for r.copyLine(countFields); state == inQuotes && !row.isComment && r.err == nil; {
+		r.copyLine(countFields)
+	}
+	endField()
+	row.endOffset = r.offset
+	return row
+}
+
+// tableSample is the first records after a table's declared header lines, as one delimiter divides them.
+type tableSample struct {
+	// declaredSize is the number of bytes in the byte order mark and the declared header lines.
+	declaredSize int64
+	first        tableRow
+	laterRows    []tableRow
+	// These are the maxima in laterRows.
+	maxFieldCount, maxUsedCount int
+}
+
+func readTableSample(file *io.SectionReader, headerLineCount int64, delimiter byte) (s tableSample, _ error) {
+	stream, _, err := openContent(file)
+	if err != nil {
+		return s, err
+	}
+	r := newLineReader(stream, io.Discard)
+	r.skipByteOrderMark()
+	for range headerLineCount {
+		r.copyLine(nil)
+	}
+	s.declaredSize = r.offset
+	r.skipMarkedLines("")
+	s.first = readTableRow(r, delimiter)
+	for r.skipMarkedLines(""); r.err == nil && len(s.laterRows) < sampledRowCount; r.skipMarkedLines("") {
+		row := readTableRow(r, delimiter)
+		s.laterRows = append(s.laterRows, row)
+		s.maxFieldCount, s.maxUsedCount = max(s.maxFieldCount, row.fieldCount), max(s.maxUsedCount, row.usedCount)
+	}
+	return s, ignoreEOF(r.err)
+}
+
+// describeAmbiguity returns why the first record may not be the whole header, or "".
+func (s tableSample) describeAmbiguity() string {
+	rows := s.laterRows
+	switch {
+	case len(rows) == 0:
+		return ""
+	case s.first.isComment || rows[0].isComment:
+		return "its first or second record starts with #, and may be a comment or the header"
+	case s.first.usedCount < s.maxUsedCount || s.first.usedCount > s.maxFieldCount:
+		return fmt.Sprintf("the field count is %d in its first record and up to %d in the next ones, "+
+			"so the first may be a title or a sep= line", s.first.usedCount, s.maxUsedCount)
+	case s.first.hasNumber:
+		return "a field of its first record is a number, so that record may be data"
+	case len(rows) > 1 && !rows[0].hasNumber && rows[1].hasNumber:
+		return "its third record has a number and its second has none, so the second may belong to the header"
+	}
+	return ""
+}
+
+// readTableHeader sets HeaderSize and Delimiters. The header is as declared, or else the first record. The content can
+// make it fail with ErrMalformed, but never selects other lines.
+func (l *Layout) readTableHeader(file *io.SectionReader) error {
+	isDeclared := l.LacksHeader || l.HeaderLineCount > 0
+	var widest tableSample
+	var delimiters []byte
+	for _, delimiter := range []byte(l.Delimiters) {
+		s, err := readTableSample(file, l.HeaderLineCount, delimiter)
+		if err != nil {
+			return err
+		}
+		if s.first.fieldCount > 1 || isDeclared && s.maxFieldCount > 1 {
+			delimiters = append(delimiters, delimiter)
+		}
+		if cmp.Or(s.first.fieldCount-widest.first.fieldCount, s.maxFieldCount-widest.maxFieldCount) > 0 {
+			widest = s
+		}
+	}
+	if l.Delimiters = cmp.Or(string(delimiters), l.Delimiters); isDeclared {
+		l.HeaderSize = widest.declaredSize
+		return nil
+	}
+	if cause := widest.describeAmbiguity(); cause != "" {
+		return fmt.Errorf("%w: its header is ambiguous, because %s; declare the number of lines before the first data row "+
+			"with --header-lines N, or give --no-header", ErrMalformed, cause)
+	}
+	l.HeaderSize = widest.first.endOffset
+	return nil
+}
