@@ -108,6 +108,9 @@ func (e *execution) splitFile(input sandbox.File, output io.Writer) (*jobpb.Fail
 		return failed.failure, nil
 	}
 	if errors.Is(err, split.ErrMalformed) {
+		if e.plan.AllowDamagedInputs {
+			err = fmt.Errorf("%w; --allow-damaged-inputs covers a damaged input only without --split", err)
+		}
 		return jobplan.NewFailure(api.InputUnavailable, "%v", err), nil
 	}
 	return nil, err

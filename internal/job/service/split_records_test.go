@@ -94,6 +94,12 @@ func testSplitRepeatsTheHeader(f *fixture) {
 	require.Equal(f, "512\n487\n", f.runJob(spec), "a result of another format is not reused")
 	spec.NoHeader, spec.HeaderLines = false, 3
 	require.Equal(f, "515\n487\n", f.runJob(spec), "a result of another header is not reused")
+
+	compressed := compressText(vcf)
+	f.putObjects(map[string]string{"words": compressed[:len(compressed)-1]})
+	spec.AllowDamagedInputs = true
+	_, results := f.runToEnd(spec, api.JobFailed)
+	require.Contains(f, results[0].Error.Message, "--allow-damaged-inputs covers a damaged input only without --split")
 }
 
 // The pieces last long enough to fill the slots of the task's node, so the other holder gets some.
