@@ -59,7 +59,8 @@ Publishing into the inputs' directory costs one more scan of it, within the subm
 ## Sidecars (N370)
 
 A glob with `--sidecar` pinned its whole directory. The pin now has the suffix rules, and covers a key if a rule derives it from a matching name. Apply still tests only the directory, and the leader's cleanup decides exactly.
-The input lies in another shard, so its existence cannot be tested: a rule with an empty new suffix, such as `.bai=`, still covers every name that the glob would match with the old one.
+The input lies in another shard, so its existence cannot be tested: a rule with an empty new suffix, such as `.bai=`, still covers every name that the glob would match with the old one (N460).
+That costs space and no result. A fix would narrow the pin to named keys after the inputs have been listed, which needs a new log command and a row for each input.
 
 ## Printed outputs (N353)
 

@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -17,6 +18,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -226,6 +228,25 @@ func TestSnapshotGivesEachKeyItsFirstPosition(t *testing.T) {
 		"z": 0, "in/c.x": 1, "in/b": 2, "in/a": 3, "in/.d.x": 3, "in/slash/": 3, "hid/g": 4, "hid/.f": 300,
 	}, positions)
 	require.EqualValues(t, 1, hiddenCount, "hid/.e")
+}
+
+func TestKnownBugSnapshotPinsTheSidecarOfAnAbsentInput(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, 0)
+	keys := []string{"in/a.bam.bai", "in/a.bam", "in/other"}
+	f.putObjects(keys, 1)
+	snapshot, err := f.east.PinSnapshot(f.ctx, SnapshotRequest{
+		ID:           "snapshot",
+		Selectors:    []*metadatapb.Selector{{Bucket: testBucket, Prefix: "in/", Glob: "in/*.bai", Rules: &metadatapb.MatchRules{}}},
+		SidecarRules: []*metadatapb.SuffixRule{{OldSuffix: ".bai"}},
+	})
+	require.NoError(t, err)
+	f.putObjects(keys, 2)
+	var violation error
+	if pinned, err := f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("in/other")); err == nil && pinned[0].Object.GetBlob().GetSize() == 1 {
+		violation = errors.New("the snapshot retains in/other, although in/other.bai does not exist")
+	}
+	testenv.ExpectBug(t, "N460", violation)
 }
 
 func TestSnapshotRetainsOnlyTheSidecarsOfMatches(t *testing.T) {
