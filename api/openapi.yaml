@@ -200,7 +200,7 @@ paths:
       summary: Delete a user with their keys and grants (administrators only)
       parameters:
         - {name: user, in: path, required: true, schema: {type: string}}
-        - {name: transfer_to, in: query, schema: {type: string}, description: The new owner of the user's buckets. Required if there are any.}
+        - {name: transfer_to, in: query, schema: {type: string}, description: The new owner of the user's buckets and images. Required if there are any.}
       responses:
         "204": {description: Done.}
         default: {$ref: "#/components/responses/Error"}

@@ -16,8 +16,8 @@ func (c *Client) callWithoutReply(ctx context.Context, method, path string, quer
 	return err
 }
 
-// DeleteUser deletes a user with their keys and grants, and fails their running jobs. Their buckets pass to
-// newOwner; if that is empty, the user must own none. It requires an administrator.
+// DeleteUser deletes a user with their keys and grants, and fails their running jobs. Their buckets and images
+// pass to newOwner; if that is empty, the user must own none. It requires an administrator.
 func (c *Client) DeleteUser(ctx context.Context, user, newOwner string) error {
 	return c.callWithoutReply(ctx, http.MethodDelete, "admin/users/"+escapeSegment(user), url.Values{"transfer_to": {newOwner}})
 }

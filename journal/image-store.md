@@ -66,7 +66,10 @@ A job checks its access to the image only at its submission. With a read scope, 
 
 The default image is a copy, made of hard links. Refusing `image rm` for it instead would need one transaction over a shard and the control group.
 
-A user's deletion is refused while they own an image. An upload checks its user again before it commits. One that commits within the few milliseconds of the deletion itself would still leave a version that nobody can name, which only occupies space.
+`user rm --transfer-to` copies each name to the new owner as hard links, with its grants, removes the original, and then deletes the user. An image bucket's ID derives from its user's, so it cannot change owner.
+Deleting the user before the originals would leave unreachable bytes after an interruption. Merging into a name that the new owner already has would move that name or share their versions, so it is refused.
+
+Otherwise a user's deletion is refused while they own an image. An upload checks its user again before it commits. One that commits within the few milliseconds of the deletion itself would still leave a version that nobody can name, which only occupies space.
 
 ## Settings
 

@@ -56,14 +56,14 @@ func newUserRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "rm NAME",
 		Short:   "Delete a user with their keys and grants, and fail their running jobs",
-		Long:    "Delete a user with their keys and grants, and fail their running jobs.\nNo object is deleted: a user who owns buckets is refused without --transfer-to.",
+		Long:    "Delete a user with their keys and grants, and fail their running jobs.\nNo object is deleted: a user who owns buckets or images is refused without --transfer-to.",
 		Example: "  mobula admin user rm alice --transfer-to bob",
 		Args:    cobra.ExactArgs(1),
 	}
-	newOwner := command.Flags().String("transfer-to", "", "make `USER` the owner of the user's buckets")
+	newOwner := command.Flags().String("transfer-to", "", "make `USER` the owner of the user's buckets and images")
 	command.RunE = runWithClient(func(in *invocation) error {
 		err := in.client.DeleteUser(in.ctx, in.arguments[0], *newOwner)
-		if err != nil && strings.Contains(err.Error(), "still owns bucket") {
+		if err != nil && strings.Contains(err.Error(), "still owns ") {
 			return fmt.Errorf("%w with --transfer-to", err)
 		}
 		return err

@@ -43,7 +43,7 @@ func TestImages(t *testing.T) {
 		{"names and digests", testNamesAndDigests}, {"sharing", testSharing}, {"registry", testRegistry},
 		{"prefix", testPrefix}, {"no bash", testImageWithoutBash}, {"quota", testQuota}, {"default", testDefaultImage},
 		{"pins", func(t *testing.T, administrator session) { testPins(t, administrator, storageNodes) }},
-		{"restore", testRestore},
+		{"transfer", testTransfer}, {"restore", testRestore},
 	} {
 		t.Run(subtest.name, func(t *testing.T) {
 			administrator := administrator
@@ -100,7 +100,7 @@ func testNamesAndDigests(t *testing.T, administrator session) {
 		user.requireFailure(message, "run", "--image", image, "--map", printVersion, input)
 	}
 	user.requireFailure("must be 1 to 128", "image", "add", "a b", "input")
-	administrator.requireFailure("mobula image rm namer/other", "admin", "user", "rm", "namer", "--transfer-to", "admin")
+	administrator.requireFailure("mobula image rm namer/other", "admin", "user", "rm", "namer")
 	administrator.run("image", "rm", "namer/other")
 	require.Empty(t, user.listImages())
 }

@@ -119,11 +119,17 @@ func (h *handler) changeAccess(c *call, d *directory, change *clusterpb.AccessCh
 func (h *handler) deleteUser(c *call) error {
 	d := h.openDirectory(c)
 	user := d.resolveUser(c.PathValue("user"))
+	var newOwner *clusterpb.User
+	if name := c.URL.Query().Get("transfer_to"); name != "" {
+		if newOwner = d.resolveUser(name); d.err == nil {
+			d.err = h.images.Transfer(c.Context(), user, newOwner)
+		}
+	}
 	if d.err == nil {
 		d.err = h.images.CheckOwnsNoImage(c.Context(), user)
 	}
-	if name := c.URL.Query().Get("transfer_to"); name != "" {
-		transfer := &clusterpb.UserTransfer{UserId: user.GetId(), NewOwnerId: d.resolveUser(name).GetId()}
+	if newOwner != nil {
+		transfer := &clusterpb.UserTransfer{UserId: user.GetId(), NewOwnerId: newOwner.Id}
 		return h.changeAccess(c, d, &clusterpb.AccessChange{Operation: &clusterpb.AccessChange_TransferAndDeleteUser{TransferAndDeleteUser: transfer}})
 	}
 	return h.applyChange(c, d, user.GetName(), func(ctx context.Context) error { return h.objects.Member.DeleteUser(ctx, user.Id) })

@@ -132,7 +132,7 @@ func (s *Store) CheckOwnsNoImage(ctx context.Context, user *clusterpb.User) erro
 	name, _, _ := strings.Cut(page.Objects[0].Key, "/")
 	return rpc.Errorf(
 		rpc.Conflict,
-		"user %q still owns image %s; remove it with 'mobula image rm %[1]s/%[2]s'",
+		"user %q still owns image %s; remove it with 'mobula image rm %[1]s/%[2]s', or name a new owner",
 		user.Name,
 		name,
 	)
