@@ -34,7 +34,11 @@ Only the last option was built. The others were rejected from the kernel's inter
 
 What is uncertain counts as read: a whole mapping, the rest of the file for `preadv`, all of it for `sendfile` and `splice` with an offset pointer, and all files for `io_submit` or an undumpable process.
 
-Each range has its process. So only a test of a process that met the damage keeps the outcome, and `python3 -c 'import absent' || ./count.sh` does not. A pipe has no offsets and no such attribution (N390).
+Each range has its process. So only a test of a process that met the damage keeps the outcome, and `python3 -c 'import absent' || ./count.sh` does not.
+
+A pipe has no offsets, so at first any tested failure covered its damage (N390). Only a stop at each `read` names its readers, at 55 µs each, which every reducer would pay.
+Sampling the pipe's fill level at each exit would depend on timing. So a task that has both read damage from its pipe and tested a failure is replaced, and runs again with those stops.
+Intact inputs pay nothing. The price is that a reader of only the pipe's start, as in `read header; samtools view || echo damaged`, counts as having met the damage.
 
 ## Checking
 

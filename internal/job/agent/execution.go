@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -336,7 +338,12 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 		if next.Report = &report; j.shell == nil {
 			next.FileDirectory = e.agent.config.Directory
 		}
+		next.ObservesStdin = j.observesStdin.Load()
 		taskError, err := j.commands.runTask(e, box, next)
+		if errors.Is(err, sandbox.ErrUnknownStdinReaders) {
+			j.observesStdin.Store(true)
+			err = replacementError{proto.CloneOf(&e.attempt.task)}
+		}
 		if e.addReport(&report); index == 0 {
 			e.inputReads = report.InputReads
 		}

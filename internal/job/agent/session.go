@@ -123,6 +123,8 @@ type jobState struct {
 	turnEnd time.Time
 	// opensInputFile is set once a task has opened the placeholder of a streamed input.
 	opensInputFile atomic.Bool
+	// observesStdin is set once a task has returned sandbox.ErrUnknownStdinReaders.
+	observesStdin atomic.Bool
 	// unreportedCPUMicroseconds is the CPU time of the commands that have ended since the last response.
 	unreportedCPUMicroseconds atomic.Int64
 

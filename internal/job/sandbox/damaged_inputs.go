@@ -29,6 +29,9 @@ const (
 	minAlwaysObservedBytes = 1 << 30
 )
 
+// ErrUnknownStdinReaders means that the task must run again with Task.ObservesStdin.
+var ErrUnknownStdinReaders = errors.New("the task has read damage from stdin, and tests a process that may be its reader")
+
 // compressedSuffixes promise a format in which no file is empty.
 var compressedSuffixes = []string{".gz", ".bgz", ".tgz", ".bam", ".bcf", ".cram", ".bz2", ".xz", ".zst"}
 
@@ -141,9 +144,10 @@ func (c *assetCheck) close() {
 
 // inputCheck applies the rule to one request.
 type inputCheck struct {
-	files  checkedFiles
-	assets *assetCheck
-	stdin  *inputcheck.Stream
+	files         checkedFiles
+	assets        *assetCheck
+	stdin         *inputcheck.Stream
+	observesStdin bool
 	// inlineFiles are those that the runner checks first.
 	inlineFiles []File
 	// stopEarlyCheck, if set, returns when the check beside the task no longer uses files.
@@ -157,6 +161,8 @@ func (s *Sandbox) startInputCheck(ctx context.Context, request *sandboxpb.Reques
 		return c, nil
 	}
 	c.assets, c.stdin = s.spec.JobFiles.assetCheck, task.StdinCheck
+	c.observesStdin = task.ObservesStdin && c.stdin != nil
+	request.ObservesStdin = c.observesStdin
 	onDisk := task.InputTree
 	if task.Input != nil && request.Files == nil {
 		onDisk = append([]File{*task.Input}, task.Sidecars...)
@@ -260,14 +266,22 @@ func (c *inputCheck) findDamage(ctx context.Context, reply *sandboxpb.Reply, std
 			return fmt.Sprintf("the task has read %s, which %v", reads.Path, damage), nil
 		}
 	}
-	if c.stdin == nil || reply.HasTestedFailure {
+	if c.stdin == nil || slices.ContainsFunc(reply.Reads, isTestedPipe) {
 		return "", nil
 	}
 	damage, name, err := c.stdin.FindDamage(ctx, stdinReadSize)
 	if damage == nil {
 		return "", err
 	}
+	if reply.HasTestedFailure && !c.observesStdin {
+		return "", ErrUnknownStdinReaders
+	}
 	return fmt.Sprintf("the task has read %s from its stdin, which %v", name, damage), nil
+}
+
+// isTestedPipe applies the rule of findUntestedDamage to a pipe, each of whose readers may have met the damage.
+func isTestedPipe(reads *sandboxpb.FileReads) bool {
+	return isPipeName(string(reads.Path)) && (len(reads.Untested) == 0 || len(reads.Tested) > 0)
 }
 
 // findUntestedDamage returns the damage of file if an untested process has met it, and no tested one. file is nil if

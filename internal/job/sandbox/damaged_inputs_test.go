@@ -286,18 +286,35 @@ func TestDamageInPipedStdinFails(t *testing.T) {
 	s.requireTaskOutput(newPipedTask(t, "zcat | wc -l", intact, intact), "200\n")
 	s.requireDamage(newPipedTask(t, "rm absent || true; cksum", intact, intact[:500]), "part 1")
 	s.requireTaskOutput(newPipedTask(t, "head -c 100 | wc -c", intact, intact[:500]), "100\n")
-	s.requireTaskOutput(newPipedTask(t, "gzip -t || echo damaged", intact, intact[:500]), "damaged\n")
 }
 
-func TestKnownBugUnrelatedTestExcusesDamageInAPipe(t *testing.T) {
+func TestOnlyATestOfItsReaderCoversDamageInAPipe(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
-	var violation error
-	task := newPipedTask(t, "awk 'BEGIN {exit 2}' || true; cksum", compressBytes(generateReads(1, 100))[:500])
-	if _, failure := s.runTask(task); failure == nil {
-		violation = errors.New("the task succeeded on a truncated stdin")
+	s.requirePrograms("samtools")
+	bam := s.generateData(samWriter+" | head -1003 | samtools view -b", nil)
+	newObservedTask := func(command string, missingSize int) Task {
+		task := newPipedTask(t, command, bam[:len(bam)-missingSize])
+		task.ObservesStdin = true
+		return task
 	}
-	testenv.ExpectBug(t, "N390", violation)
+	for _, reader := range []string{"cksum", "zcat", "cat | cksum", "cksum /dev/stdin", "samtools view"} {
+		command := "awk 'BEGIN {exit 2}' || true; " + reader + " >f"
+		s.requireTaskOutput(newObservedTask(command, 0), "")
+		s.requireDamage(newObservedTask(command, bgzfMarkerBytes), "part 0")
+
+		task := newObservedTask(command, bgzfMarkerBytes)
+		task.ObservesStdin = false
+		_, err := s.RunTask(t.Context(), task)
+		require.ErrorIs(t, err, ErrUnknownStdinReaders, command)
+	}
+	for _, command := range []string{
+		"gzip -t || echo damaged", "cat | { zcat >f || echo damaged; }", "samtools view >f || echo damaged",
+		"x=$(cat | samtools view) || echo damaged", "set +e; cksum >f; echo damaged", "sh -c 'gzip -t || echo damaged'",
+		"gzip -t || { cat >f; echo damaged; }",
+	} {
+		s.requireTaskOutput(newObservedTask(command, 100), "damaged\n")
+	}
 }
 
 func TestKnownBugFailureToDecompressAPipeCountsAsDamage(t *testing.T) {

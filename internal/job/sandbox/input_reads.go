@@ -56,11 +56,13 @@ func readDescriptorName(pid, descriptor int) string {
 	return name
 }
 
+func isPipeName(name string) bool { return strings.HasPrefix(name, "pipe:") }
+
 // InspectExit adds to the method of reads.Observer.
 func (o *readObserver) InspectExit(pid, threadID int) {
 	o.Observer.InspectExit(pid, threadID)
 	name, process := readDescriptorName(threadID, 0), o.processes.GetReader(pid)
-	if strings.HasPrefix(name, "pipe:") && process != nil && o.pipeReaderCount < maxReaderCount {
+	if isPipeName(name) && process != nil && o.pipeReaderCount < maxReaderCount {
 		o.pipeReaders[name], o.pipeReaderCount = append(o.pipeReaders[name], process), o.pipeReaderCount+1
 	}
 }
@@ -84,6 +86,10 @@ func (e *Execution) prepareObservation() {
 			paths = append(paths, inputPath+"/"+string(file.Name))
 		}
 	}
+	if e.request.ObservesStdin {
+		name, _ := os.Readlink(fmt.Sprint("/proc/self/fd/", e.Input.Pipe)) // After an error, no reader counts as tested.
+		paths = append(paths, name)
+	}
 	if len(paths) > 0 {
 		e.readObserver = newReadObserver(paths)
 	}
@@ -91,7 +97,7 @@ func (e *Execution) prepareObservation() {
 
 func (o *readObserver) recordRead(read reads.Read) {
 	key := readerKey{path: read.Path, process: o.processes.GetReader(read.PID), stdoutName: readDescriptorName(read.PID, 1)}
-	if read.End == 0 && key.process != nil {
+	if read.End == 0 && key.process != nil && !isPipeName(read.Path) {
 		key.acceptsEmptyFile = key.process.IsDecompressor() && !isChildOfGrep(read.PID)
 	}
 	if o.ranges[key] == nil && len(o.ranges) >= maxReaderCount {

@@ -73,7 +73,10 @@ type Task struct {
 	Stdin io.Reader
 	// StdinCheck, if set, gets each byte before Stdin yields it. Stdin is then no os.File.
 	StdinCheck *inputcheck.Stream
-	Sidecars   []File
+	// ObservesStdin finds the processes that read a Stdin with a StdinCheck, which slows each read of the task.
+	// Without it, RunTask may return ErrUnknownStdinReaders.
+	ObservesStdin bool
+	Sidecars      []File
 	// InputTree, unless nil, is the content of $MOBULA_INPUT_DIR. It excludes Input.
 	InputTree []File
 	// InputURL is $MOBULA_INPUT.

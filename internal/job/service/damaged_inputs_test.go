@@ -78,6 +78,8 @@ func TestDamageFailsAReducer(t *testing.T) {
 
 	f.putObjects(map[string]string{"in/c": large[:len(large)-1]})
 	f.requireDamage(f.newSpec(reducePhase("cksum", 1)), "in/c")
+	f.requireDamage(f.newSpec(reducePhase("awk 'BEGIN {exit 2}' || true; cksum", 1)), "in/c")
+	require.Equal(t, "damaged\n", f.runJob(f.newSpec(reducePhase("awk 'END {exit 2}' || echo damaged", 1))))
 	f.requireDamage(f.newSpec(reduceFilesPhase("cksum /input/*")), "/input/c")
 	require.Equal(t, "text\n", f.runJob(f.newSpec(reduceFilesPhase("cat /input/b"))))
 	require.Equal(t, "2000\n", f.runJob(f.newSpec(reducePhase("head -c 2000 | wc -c", 1))))
@@ -106,6 +108,13 @@ func TestDamageOfALargeInputCountsOnlyIfItIsRead(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestEmptyStdoutIsNoDamagedInputOfTheNextMap(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a.gz": generateGzip(0)})
+	require.Equal(t, "0\n", f.runJob(f.newSpec(mapPhase("zcat | grep absent"), mapPhase("wc -l"))))
 }
 
 func TestDamagedAssetFailsOnlyItsReaders(t *testing.T) {

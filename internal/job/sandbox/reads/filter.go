@@ -18,7 +18,7 @@ var dup2Number = map[string]uint32{"amd64": 33, "arm64": unix.SYS_DUP3}[runtime.
 
 var (
 	getOffsetFilter = sync.OnceValue(func() *unix.SockFprog { return assembleFilter() })
-	// No offset shows a read of an empty file.
+	// No offset shows a read of an empty file or of a pipe, whose name os.Stat does not find.
 	getEveryReadFilter = sync.OnceValue(func() *unix.SockFprog {
 		return assembleFilter(unix.SYS_READ, unix.SYS_READV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE)
 	})
@@ -32,7 +32,7 @@ func (o *Observer) GetFilter() *unix.SockFprog {
 	}
 	o.filter = getOffsetFilter()
 	for path := range o.cursors {
-		if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		if info, err := os.Stat(path); err != nil || info.Size() == 0 {
 			o.filter = getEveryReadFilter()
 		}
 	}

@@ -55,7 +55,7 @@ type openFile struct {
 	offset, size              int64
 }
 
-// NewObserver takes paths as /proc shows them.
+// NewObserver takes paths as /proc shows them. A pipe is observed like an empty file.
 func NewObserver(paths []string, record func(Read)) *Observer {
 	o := &Observer{cursors: make(map[string][]*cursor, len(paths)), pathsByPID: map[int][]string{}, record: record}
 	for _, path := range paths {

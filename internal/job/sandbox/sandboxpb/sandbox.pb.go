@@ -9,12 +9,11 @@
 package sandboxpb
 
 import (
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
-
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -335,6 +334,8 @@ type Request struct {
 	Batch []*Request `protobuf:"bytes,7,rep,name=batch,proto3" json:"batch,omitempty"`
 	// observed_paths are the compressed files on disk that are not known to be intact.
 	ObservedPaths [][]byte `protobuf:"bytes,40,rep,name=observed_paths,json=observedPaths,proto3" json:"observed_paths,omitempty"`
+	// The reply's reads include those of the pipe that is stdin, under its name in /proc and with empty ranges.
+	ObservesStdin bool `protobuf:"varint,41,opt,name=observes_stdin,json=observesStdin,proto3" json:"observes_stdin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +431,13 @@ func (x *Request) GetObservedPaths() [][]byte {
 		return x.ObservedPaths
 	}
 	return nil
+}
+
+func (x *Request) GetObservesStdin() bool {
+	if x != nil {
+		return x.ObservesStdin
+	}
+	return false
 }
 
 type Shell struct {
@@ -874,7 +882,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
 	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
 	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
-	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xcd\x02\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xf4\x02\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -885,7 +893,8 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x05shell\x18\x06 \x01(\v2\x15.mobula.sandbox.ShellR\x05shell\x12$\n" +
 	"\x0ehas_input_tree\x18\x1e \x01(\bR\fhasInputTree\x12-\n" +
 	"\x05batch\x18\a \x03(\v2\x17.mobula.sandbox.RequestR\x05batch\x12%\n" +
-	"\x0eobserved_paths\x18( \x03(\fR\robservedPaths\"F\n" +
+	"\x0eobserved_paths\x18( \x03(\fR\robservedPaths\x12%\n" +
+	"\x0eobserves_stdin\x18) \x01(\bR\robservesStdin\"F\n" +
 	"\x05Shell\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12#\n" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\"X\n" +
