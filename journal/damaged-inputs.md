@@ -51,6 +51,9 @@ Intact inputs pay nothing. The price is that a reader of only the pipe's start, 
 - The runner decodes a small gzip input before the task, and gives the output to the gzip filter. The main job thus decodes once, and is never traced.
 - Data after a gzip member is damage unless it is zeros, although gzip only warns: it is also what a corrupt header of the next member looks like.
 
+A file from `zstd --patch-from` fails as corrupt (N391). The decoder reports a match offset beyond its history, as it does for a corrupt offset, and the checksum needs the absent reference.
+Accepting that error would pass corrupt files, so the false failure stays.
+
 ## What went wrong
 
 - The first version kept a finding of damage with the copy, too. But the check reads the copy before its verification, so a faulty sector would have marked an intact object for good. Only "intact" is kept.
