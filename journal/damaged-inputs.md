@@ -69,6 +69,8 @@ Accepting that error would pass corrupt files, so the false failure stays.
   200,000 one-byte reads beside an empty asset took 10.4 to 11.9 s instead of 0.3 s (three runs, load average 42), or 55 µs each. Other tasks pay nothing.
   An earlier map's stdout has the input's name and is often empty, so it is exempt.
 - The gzip filter's decoder stood in for the check of a small file that starts with plain gzip, and knows no EOF marker. It no longer does if BGZF's subfield occurs anywhere in the file.
+- The offset of damage was where our decoder noticed it, which can be far beyond where the task's library did. 256 KiB of zeros in BGZF are valid Huffman codes, while htslib stops at the block's size: bcftools gave 133,876 of 300,000 records.
+  Go's bzip2 notices a wrong selector table kilobytes after libbz2. Inflation is now bounded by the BGZF block, and damage that shows while a bzip2 block is read lies at that block's start.
 
 ## Numbers
 

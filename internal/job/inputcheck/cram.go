@@ -62,7 +62,8 @@ func (p *cramParser) parseContainer(isFileHeader bool) (isEOF bool) {
 	p.readInteger(maxLTF8Size) // The record counter.
 	p.readInteger(maxLTF8Size) // The number of bases.
 	blockCount := p.readITF8()
-	for landmarkCount := p.readITF8(); landmarkCount > 0 && p.err == nil; landmarkCount-- {
+	// A negative count must fail the checksum here, and not consume the rest of the file.
+	for landmarkCount := int32(p.readITF8()); landmarkCount > 0 && p.err == nil; landmarkCount-- {
 		p.readITF8()
 	}
 	p.verifyChecksum()

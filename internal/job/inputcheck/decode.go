@@ -71,6 +71,8 @@ type decoder struct {
 	limits limits
 	// margin is subtracted from the offset at which an error occurs.
 	margin int64
+	// bzip2BlockStart is the offset of the bzip2 block that is being read, which can exceed maxMargin, or math.MaxInt64.
+	bzip2BlockStart int64
 
 	buffer   [32 << 10]byte
 	inflater io.ReadCloser
@@ -114,6 +116,7 @@ func CheckSmall(data []byte) (*Damage, error) {
 
 func (d *decoder) reset(ctx context.Context, source io.Reader, bounds limits) {
 	d.ctx, d.input, d.limits, d.margin = ctx, countingReader{reader: source}, bounds, minMargin
+	d.bzip2BlockStart = math.MaxInt64
 	if d.source == nil {
 		d.source = bufio.NewReaderSize(nil, sourceBufferSize)
 	}
@@ -154,7 +157,7 @@ func (d *decoder) describeDamage(format Format, cause error) *Damage {
 	if !errors.Is(cause, io.ErrUnexpectedEOF) && !errors.Is(cause, io.EOF) {
 		reason := strings.TrimPrefix(cause.Error(), string(format)+": ")
 		reason = fmt.Sprintf("%s, before byte %d", reason, offset)
-		return &Damage{Format: format, Offset: max(1, offset-d.margin), Reason: reason}
+		return &Damage{Format: format, Offset: max(1, min(offset-d.margin, d.bzip2BlockStart)), Reason: reason}
 	}
 	if _, isMissingEnd := errors.AsType[missingEndError](cause); !isMissingEnd {
 		cause = errors.New("the file ends inside its data")
@@ -213,9 +216,20 @@ func (r *recentBytesReader) ReadByte() (byte, error) {
 	return value, err
 }
 
+// bzip2BlockTracker sets bzip2BlockStart. One Read consumes a whole block, in whose tables libbz2 may stop much sooner.
+type bzip2BlockTracker struct {
+	*decoder
+	content io.Reader
+}
+
+func (r bzip2BlockTracker) Read(buffer []byte) (int, error) {
+	r.bzip2BlockStart = r.getOffset()
+	return r.content.Read(buffer)
+}
+
 func (d *decoder) decodeBzip2() error {
 	source := &recentBytesReader{Reader: d.source}
-	_, err := d.copyContent(io.Discard, bzip2.NewReader(source))
+	_, err := d.copyContent(io.Discard, bzip2BlockTracker{d, bzip2.NewReader(source)})
 	if !errors.Is(err, bzip2.StructuralError("bad magic value in continuation file")) {
 		return err
 	}

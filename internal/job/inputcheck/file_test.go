@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -62,6 +63,35 @@ func TestOnlyDamageThatWasReadCounts(t *testing.T) {
 		require.True(t, isDamageMet(t, corrupt, Range{0, size}), writer)
 		require.Equal(t, isSeekable, isDamageMet(t, corrupt, start, middle), writer)
 		require.False(t, isDamageMet(t, corrupt, start, Range{size / 4, size/4 + 1000}), writer)
+	}
+}
+
+func TestOverwrittenRangeIsDamageOfItsFirstBlock(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "bgzip")
+	intact := compressWith(t, "bgzip -l1", generateSAM(50000))
+	for _, value := range []byte{0, 0xff} {
+		for start := 100000; start < 200000; start += 25000 {
+			for _, end := range []int{start + 512<<10, len(intact)} {
+				data := slices.Concat(intact[:start], bytes.Repeat([]byte{value}, end-start), intact[end:])
+				require.True(t, isDamageMet(t, data, Range{0, int64(start)}), "%#x from %d to %d", value, start, end)
+			}
+		}
+	}
+}
+
+func TestCorruptBzip2TableIsDamageAtTheStartOfItsBlock(t *testing.T) {
+	t.Parallel()
+	requirePrograms(t, "bzip2")
+	intact := compressWith(t, "bzip2", generateSAM(2000))
+	for offset := int64(100); offset < 1000; offset += 50 {
+		data := flipBit(intact, offset)
+		damage, err := CheckSmall(data)
+		require.NoError(t, err)
+		// A wrong checksum shows only after libbz2, too, has read the whole block.
+		if !damage.IsTruncation && !strings.Contains(damage.Reason, "checksum") {
+			require.True(t, isDamageMet(t, data, Range{0, offset}), "byte %d: %v", offset, damage)
+		}
 	}
 }
 

@@ -54,6 +54,22 @@ func (d *decoder) decodeGzip() error {
 	}
 }
 
+// blockReader inflates a BGZF block, and fails once that has passed end. htslib reads no further, whereas a run of
+// equal bytes can be valid Huffman codes for any length.
+type blockReader struct {
+	*decoder
+	end int64
+}
+
+func (r blockReader) Read(buffer []byte) (int, error) {
+	count, err := r.inflater.Read(buffer)
+	if excessSize := r.getOffset() - r.end; excessSize > 0 {
+		r.margin += excessSize
+		return count, errors.New("the compressed data exceeds its block")
+	}
+	return count, err
+}
+
 func (d *decoder) decodeGzipMember(requiresBGZF bool) (member gzipMember, _ error) {
 	start := d.getOffset()
 	blockSize, err := d.readGzipHeader()
@@ -71,7 +87,11 @@ func (d *decoder) decodeGzipMember(requiresBGZF bool) (member gzipMember, _ erro
 		return member, err
 	}
 	checksum := crc32.NewIEEE()
-	size, err := d.copyContent(checksum, d.inflater)
+	content := io.Reader(d.inflater)
+	if member.isBGZF {
+		content = blockReader{d, start + blockSize}
+	}
+	size, err := d.copyContent(checksum, content)
 	if _, isCorrupt := errors.AsType[flate.CorruptInputError](err); isCorrupt {
 		return member, errors.New("invalid compressed data") // The error's offset counts from the member's start.
 	}

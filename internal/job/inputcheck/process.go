@@ -76,7 +76,8 @@ func serveRequest(report func(event)) error {
 	if len(received.Ranges) > 0 {
 		result.SuspectRange, err = findSuspectRange(ctx, data, received.Ranges)
 	} else {
-		result.Damage, err = Check(ctx, &progressReader{file: data, report: report})
+		d := new(decoder)
+		result.Damage, err = d.checkFile(ctx, &progressReader{file: data, decoder: d, report: report}, fullLimits)
 	}
 	report(result)
 	return err
@@ -84,13 +85,14 @@ func serveRequest(report func(event)) error {
 
 // progressReader reports how much of a file the decoder has accepted.
 type progressReader struct {
-	file   io.ReaderAt
-	offset int64
-	report func(event)
+	file    io.ReaderAt
+	decoder *decoder
+	offset  int64
+	report  func(event)
 }
 
 func (r *progressReader) Read(buffer []byte) (int, error) {
-	if intactSize := r.offset - sourceBufferSize - maxMargin - 1; intactSize > 0 {
+	if intactSize := min(r.offset-sourceBufferSize-maxMargin, r.decoder.bzip2BlockStart) - 1; intactSize > 0 {
 		r.report(event{IntactSize: intactSize})
 	}
 	count, err := r.file.ReadAt(buffer, r.offset)
