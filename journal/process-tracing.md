@@ -48,6 +48,20 @@ One proof from text remains, since `set -o pipefail; zcat | head` is the last li
 
 The status does not tell damage from a missing file, and scripts rely on `zcat *.fq.gz *.fastq.gz` and `zcat f || cat f`. The checker keeps the files of a failed call open, and decodes them after the task, unless the command has tested the failure. Decoding at the exit would have held up the watchdog. A pipe cannot be read again, so any failure on one counts.
 
+### Ignored signals
+
+Passing each signal on unchanged is not transparent. The kernel discards an ignored signal at once, except for a tracee, whose blocked call it then interrupts.
+Most calls restart, but a write that has transferred something returns its size. `python3 -u` ignores that size, so a child's exit left 13,107 of 200,000 lines, with status 0. The watchdog's SIGSTOP did the same.
+
+| Option | Outcome |
+| --- | --- |
+| Block SIGCHLD in tasks | Programs see the mask, and one that installs a handler does not unblock it. |
+| Reap a child only while its parent is not writing | Racy, and covers one signal. |
+| **Restart the write with its remainder** | Chosen. At the stop of a signal without a handler, or after a group stop, the tracer advances the buffer, follows the call with `PTRACE_SYSCALL`, and returns the sum. |
+
+Only the last was built. It adds one `PTRACE_GETREGS` to each such stop, which was not measured. SIGPIPE and SIGXFSZ are left out, because the remainder would raise them again without end.
+`writev` would need changes to the tracee's memory, and arm64 overwrites the descriptor with the result (N471). A restarted `epoll_wait` would begin its timeout again, and might never reach it (N472).
+
 ## Wrong guesses
 
 - Everything could be read at the exit stop. zstd closes stdin and stdout before it exits, so a truncated pipe passed. That added the exec event.

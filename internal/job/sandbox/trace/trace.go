@@ -16,7 +16,10 @@ import (
 )
 
 const processOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE |
-	unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACEEXIT
+	unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_TRACESYSGOOD
+
+// syscallStopSignal marks the entry and the exit of a system call after PTRACE_SYSCALL.
+const syscallStopSignal = unix.SIGTRAP | 0x80
 
 // Observer receives the events of processes, not of threads. The process cannot continue until a method returns.
 type Observer interface {
@@ -60,6 +63,7 @@ type thread struct {
 	precedesForkEvent bool
 	// isInspected is set in the group's leader.
 	isInspected, hasEnded bool
+	shortWrite            *shortWrite
 }
 
 // NewTracer returns a tracer that passes key as the fifth argument of each ptrace call, which a seccomp filter can check.
@@ -106,12 +110,20 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 		t.addThread(threadID, 0).precedesForkEvent = true
 	}
 	pid, request, signal := t.threads[threadID].pid, unix.PTRACE_CONT, unix.Signal(0)
+	if t.threads[threadID].shortWrite != nil && status>>16 != unix.PTRACE_EVENT_EXEC {
+		t.advanceShortWrite(threadID, status.StopSignal() == syscallStopSignal)
+	}
 	switch event := int(status >> 16); event {
 	case 0:
-		signal = status.StopSignal()
+		if status.StopSignal() != syscallStopSignal {
+			signal = status.StopSignal()
+			t.continueShortWrite(threadID, signal)
+		}
 	case unix.PTRACE_EVENT_STOP:
 		if status.StopSignal() != unix.SIGTRAP {
 			request = unix.PTRACE_LISTEN // The process stays stopped until SIGCONT.
+		} else {
+			t.continueShortWrite(threadID, 0)
 		}
 	case unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK:
 		t.handleFork(t.getEventMessage(threadID), pid)
@@ -124,7 +136,7 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 		if formerID := t.getEventMessage(threadID); formerID != threadID {
 			delete(t.threads, formerID)
 		}
-		t.threads[threadID].isInspected = false
+		t.threads[threadID].isInspected, t.threads[threadID].shortWrite = false, nil
 		if t.observer.InspectStart(pid, newProcess(pid, threadID)); t.Syscalls != nil {
 			t.Syscalls.InspectExec(pid)
 		}
@@ -137,6 +149,9 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 			leader.isInspected = true
 			t.observer.InspectFailure(pid, newProcess(pid, threadID), exitStatus)
 		}
+	}
+	if t.threads[threadID].shortWrite != nil {
+		request = unix.PTRACE_SYSCALL
 	}
 	// This fails only if SIGKILL has already resumed the tracee.
 	_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(threadID), 0, uintptr(signal), uintptr(t.key), 0)
@@ -189,9 +204,13 @@ func (t *Tracer) addThread(threadID, parentPID int) *thread {
 	return created
 }
 
-func parseStatusField(status, name string) int {
+func getStatusField(status, name string) string {
 	_, rest, _ := strings.Cut(status, "\n"+name+":\t")
 	text, _, _ := strings.Cut(rest, "\n")
-	value, _ := strconv.Atoi(text)
+	return text
+}
+
+func parseStatusField(status, name string) int {
+	value, _ := strconv.Atoi(getStatusField(status, name))
 	return value
 }
