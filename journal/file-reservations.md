@@ -51,6 +51,21 @@ A backup is one instant of all shards, but no barrier, so it could fall between 
 Linking the rest at the restore is no remedy, because no backup retains staged objects, and the restore would have to find each result. So a shard refuses reservations from the beginning of a backup until it learns the snapshot's index,
 and the gateway waits until none is left. If that gateway dies, the first reservation after a minute of the shard's time releases the backup, which can then no longer finish. A restore of only some shards can still separate a task's files.
 
+## A scheduler that outlives a restore
+
+After that fix, 2 of 4 restores under a publishing job still left `succeeded` rows without their files (N480). The restore only set the job's cancellation, which a scheduler reads between the reservation and the commit.
+A batch that had passed that check before the restore was resent after it, the restored shard had the job open and took it, and the link found no reservation. For the same reason a retry could still delete the files that it replaces.
+
+| Option | Objection |
+| --- | --- |
+| Read the record again before each resend | The restore can still fall between the read and the commit. |
+| Close each job, or raise its epoch | A shard keeps a state for every job that it has ever seen, so the entry would be unbounded. The backup has no state for a later job. |
+| Close the jobs of the released pins | A retry has no pin of its own. |
+| **Count the restores, and store the count when a job is first opened** | Chosen. It adds one increment to the entry, and an absent state has count 0. |
+
+A shard rejects the results, reservations and conditional writes of a job with a lower count, and so nothing is left to link. It accepts the fence of a successor. The scheduler scans at once, and its next run fails the job with an error that names the restore.
+With the fix, 0 of 4 such restores left such a row, and each job ended within about 2 s. The cost is that the `Cancelled` rows are rejected too, so a running job nearly always ends as `failed`, where it sometimes ended as `cancelled` with a row for each input.
+
 ## Jobs that run across the upgrade
 
 A result of version 3 has no reservation, and its staged objects lie in any shard, so a successor copies those that remain, once. If one conflicts or has no room, or the job has been cancelled,

@@ -22,6 +22,7 @@ var (
 	ErrNoSuchJob          = errors.New("job does not exist")
 	ErrJobRevision        = errors.New("job revision does not match")
 	ErrJobClosed          = errors.New("job is not open")
+	ErrJobRestored        = errors.New("a restore of the metadata has ended the job")
 	ErrResultExists       = errors.New("task already has a result")
 	ErrNoSuchBackup       = errors.New("backup is not retained")
 	ErrBlobChanged        = errors.New("blob was unlinked or its copies have changed")
@@ -68,6 +69,7 @@ var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_NO_SUCH_JOB:         ErrNoSuchJob,
 	metadatapb.Code_CODE_JOB_REVISION:        ErrJobRevision,
 	metadatapb.Code_CODE_JOB_CLOSED:          ErrJobClosed,
+	metadatapb.Code_CODE_JOB_RESTORED:        ErrJobRestored,
 	metadatapb.Code_CODE_RESULT_EXISTS:       ErrResultExists,
 	metadatapb.Code_CODE_NO_SUCH_BACKUP:      ErrNoSuchBackup,
 	metadatapb.Code_CODE_BLOB_CHANGED:        ErrBlobChanged,

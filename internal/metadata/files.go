@@ -21,7 +21,8 @@ var ErrBackupPending = errors.New("a backup of the metadata is being taken")
 var errKeyReserved = rpc.Errorf(rpc.NotReady, "a job is publishing a file under the key")
 
 // ReserveFiles keeps the keys of batch.Files, which may belong to any shards, from changing until LinkFiles or ReleaseFiles.
-// It is idempotent. The error of the whole is ErrJobRevision for a fenced epoch, ErrJobClosed or ErrStaleBucket.
+// It is idempotent.
+// The error of the whole is ErrJobRevision for a fenced epoch, ErrJobRestored, ErrJobClosed or ErrStaleBucket.
 //
 // rejections has an element for each file: nil, ErrNoSuchKey if its staged object is absent,
 // or another error if a later request may succeed.

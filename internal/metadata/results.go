@@ -67,7 +67,8 @@ func (c *Client) FenceJob(ctx context.Context, jobID string, epoch uint64) error
 }
 
 // CommitResults waits for credit, and commits a batch of one shard's results in one entry, which is durable in both sites on success. Any part of
-// it may be sent again. bucket may be nil if no result has an output. The error of the whole is ErrJobRevision for a fenced epoch, ErrJobClosed or ErrStaleBucket.
+// it may be sent again. bucket may be nil if no result has an output.
+// The error of the whole is ErrJobRevision for a fenced epoch, ErrJobRestored, ErrJobClosed or ErrStaleBucket.
 //
 // rejections is nil, or has an element for each result: nil, ErrResultExists or ErrKeyBusy; or ErrTicketExpired or
 // ErrStalePlacement if the output's copies cannot be linked, and the task must run again.

@@ -27,6 +27,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/service"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -50,8 +51,19 @@ const (
 
 // interruption counts a job's last runs that a permanent error ended, and has the last error.
 type interruption struct {
-	message string
-	count   int
+	cause error
+	count int
+}
+
+// getAbortReason returns why the next run must fail job id, or "".
+func (i interruption) getAbortReason(id string) string {
+	switch {
+	case errors.Is(i.cause, metadata.ErrJobRestored):
+		return fmt.Sprintf("%v; submit it again with --reuse %s", metadata.ErrJobRestored, id)
+	case i.count >= maxInterruptionCount:
+		return fmt.Sprintf("the job was interrupted %d times, the last by: %v", maxInterruptionCount, i.cause)
+	}
+	return ""
 }
 
 // Scheduler runs the jobs that it has claimed.
@@ -66,6 +78,9 @@ type Scheduler struct {
 	lastSweep                    time.Time
 	lastSnapshotScan             time.Time
 	submissionAges, snapshotAges ageTable
+
+	// scanRequests starts a scan before scanInterval has passed.
+	scanRequests *wait.Queue[struct{}]
 
 	quotas *taskQuotas
 	memory *memoryBudget
@@ -82,6 +97,7 @@ func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
 	transport := objects.Member.GetTransport()
 	s := &Scheduler{objects: objects, logger: logger, self: transport.Self().ID, runners: map[string]*runner{}, interruptions: map[string]interruption{}, memory: newMemoryBudget()}
 	s.quotas = &taskQuotas{self: s.self, claims: map[uint64]map[string]taskClaim{}}
+	s.scanRequests = wait.NewQueue[struct{}]()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	job.NotifyMethod.Handle(transport, s.handleNotify)
 	job.StatusMethod.Handle(transport, s.handleStatus)
@@ -126,9 +142,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
 	r := newRunner(s.ctx, s.objects, claim)
 	r.quotas, r.memory, r.lowSpace = s.quotas, s.memory, &s.lowSpace
-	if last := s.interruptions[id]; last.count >= maxInterruptionCount {
-		r.abortReason = fmt.Sprintf("the job was interrupted %d times, the last by: %s", maxInterruptionCount, last.message)
-	}
+	r.abortReason = s.interruptions[id].getAbortReason(id)
 	s.runners[id] = r
 	s.group.Go(func() {
 		start := time.Now()
@@ -144,6 +158,9 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 		s.mutex.Lock()
 		delete(s.runners, id)
 		s.mutex.Unlock()
+		if errors.Is(context.Cause(r.ctx), metadata.ErrJobRestored) {
+			s.scanRequests.Push(struct{}{})
+		}
 	})
 	return r, true
 }
@@ -152,10 +169,11 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 func (s *Scheduler) recordInterruption(id string, cause error, runDuration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if runDuration > maxInterruptedRunDuration || rpc.IsTransient(cause) || errors.Is(cause, errSuperseded) || errors.Is(cause, errResultsLost) {
+	isLongRun := runDuration > maxInterruptedRunDuration && !errors.Is(cause, metadata.ErrJobRestored)
+	if isLongRun || rpc.IsTransient(cause) || errors.Is(cause, errSuperseded) || errors.Is(cause, errResultsLost) {
 		delete(s.interruptions, id)
 	} else {
-		s.interruptions[id] = interruption{cause.Error(), s.interruptions[id].count + 1}
+		s.interruptions[id] = interruption{cause, s.interruptions[id].count + 1}
 	}
 }
 
@@ -239,6 +257,9 @@ func (s *Scheduler) runScans() {
 		case <-changes:
 			isDue = false
 		case <-ticker.C:
+			isDue = true
+		case <-s.scanRequests.Ready:
+			s.scanRequests.Drain(nil)
 			isDue = true
 		case <-s.ctx.Done():
 			return

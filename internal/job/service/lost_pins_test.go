@@ -16,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 // The release stands for a restore of the shards from before the job.
@@ -33,6 +34,39 @@ func TestJobWhosePinsAreLostFails(t *testing.T) {
 	require.Equal(t, api.JobFailed, status.State)
 	require.Contains(t, status.Error, "pinned inputs were lost")
 	require.Equal(t, status.InputCount, status.SucceededCount+status.FailedCount)
+}
+
+// EndJobs has the effect of a restore on jobs, and keeps the scheduler's connections and the rows.
+func TestSchedulerThatOutlivesARestoreCommitsNoResult(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(3)
+	records := f.objects.Metadata
+	for _, isRetry := range []bool{false, true} {
+		id := f.submitJob(f.newSpec(mapPhase("sleep 600")))
+		if isRetry {
+			require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+			f.waitForEnd(id, api.JobCancelled)
+			var err error
+			id, err = f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
+			require.NoError(t, err)
+		}
+		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.RunningCount > 0 })
+		// The shard of the job's record is last, so the scheduler finds the cancellation only after the fence.
+		for offset := range records.GetShardCount() {
+			shardID := (records.ComputeShard(0, id) + 1 + offset) % records.GetShardCount()
+			end := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_EndJobs{EndJobs: true}}
+			require.NoError(t, records.ChangeRecovery(t.Context(), shardID, end))
+		}
+		countsAtRestore, err := records.CountResults(t.Context(), id)
+		require.NoError(t, err)
+		status := f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State != api.JobRunning })
+		counts, err := records.CountResults(t.Context(), id)
+		require.NoError(t, err)
+		require.Equal(t, countsAtRestore, counts, "isRetry: %t", isRetry)
+		require.Equal(t, api.JobFailed, status.State)
+		require.Contains(t, status.Error, "a restore of the metadata")
+	}
 }
 
 // The scheduler outlives the restore, and has counted results that the shards no longer have.

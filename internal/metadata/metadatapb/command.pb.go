@@ -127,6 +127,8 @@ const (
 	Code_CODE_KEY_HELD Code = 111
 	// No key is reserved until the snapshots of a backup have been taken.
 	Code_CODE_BACKUP_PENDING Code = 112
+	// The job has not been opened since the shard's last restore.
+	Code_CODE_JOB_RESTORED   Code = 113
 	Code_CODE_NO_SUCH_BACKUP Code = 100
 )
 
@@ -163,6 +165,7 @@ var (
 		73:  "CODE_OVERTAKEN",
 		111: "CODE_KEY_HELD",
 		112: "CODE_BACKUP_PENDING",
+		113: "CODE_JOB_RESTORED",
 		100: "CODE_NO_SUCH_BACKUP",
 	}
 	Code_value = map[string]int32{
@@ -196,6 +199,7 @@ var (
 		"CODE_OVERTAKEN":           73,
 		"CODE_KEY_HELD":            111,
 		"CODE_BACKUP_PENDING":      112,
+		"CODE_JOB_RESTORED":        113,
 		"CODE_NO_SUCH_BACKUP":      100,
 	}
 )
@@ -3557,7 +3561,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\xc8\x05\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\xdf\x05\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -3589,7 +3593,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x11CODE_ATTEMPT_VOID\x10H\x12\x12\n" +
 	"\x0eCODE_OVERTAKEN\x10I\x12\x11\n" +
 	"\rCODE_KEY_HELD\x10o\x12\x17\n" +
-	"\x13CODE_BACKUP_PENDING\x10p\x12\x17\n" +
+	"\x13CODE_BACKUP_PENDING\x10p\x12\x15\n" +
+	"\x11CODE_JOB_RESTORED\x10q\x12\x17\n" +
 	"\x13CODE_NO_SUCH_BACKUP\x10dB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (

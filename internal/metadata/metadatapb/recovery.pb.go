@@ -32,7 +32,9 @@ type RecoveryState struct {
 	// The intermediate outputs that were written up to this index are being deleted. Zero if none is left.
 	ObsoleteIntermediateIndex uint64 `protobuf:"varint,2,opt,name=obsolete_intermediate_index,json=obsoleteIntermediateIndex,proto3" json:"obsolete_intermediate_index,omitempty"`
 	// Set from a restore until a scan has found every record's copies.
-	Check         *RestoreCheck `protobuf:"bytes,3,opt,name=check,proto3" json:"check,omitempty"`
+	Check *RestoreCheck `protobuf:"bytes,3,opt,name=check,proto3" json:"check,omitempty"`
+	// Counts the restores that have ended the shard's jobs, including those of other shards.
+	RestoreCount  uint64 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,13 @@ func (x *RecoveryState) GetCheck() *RestoreCheck {
 		return x.Check
 	}
 	return nil
+}
+
+func (x *RecoveryState) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
+	}
+	return 0
 }
 
 // Backup is one shard's part of a backup's retention.
@@ -481,11 +490,12 @@ var File_internal_metadata_metadatapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/metadatapb/recovery.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\"\xb7\x01\n" +
+	"+internal/metadata/metadatapb/recovery.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\"\xdc\x01\n" +
 	"\rRecoveryState\x121\n" +
 	"\abackups\x18\x01 \x03(\v2\x17.mobula.metadata.BackupR\abackups\x12>\n" +
 	"\x1bobsolete_intermediate_index\x18\x02 \x01(\x04R\x19obsoleteIntermediateIndex\x123\n" +
-	"\x05check\x18\x03 \x01(\v2\x1d.mobula.metadata.RestoreCheckR\x05check\"\xca\x03\n" +
+	"\x05check\x18\x03 \x01(\v2\x1d.mobula.metadata.RestoreCheckR\x05check\x12#\n" +
+	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\"\xca\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x17\n" +

@@ -683,7 +683,9 @@ type JobState struct {
 	Closed bool                   `protobuf:"varint,2,opt,name=closed,proto3" json:"closed,omitempty"`
 	Counts []*PhaseCount          `protobuf:"bytes,3,rep,name=counts,proto3" json:"counts,omitempty"`
 	// The highest epoch of a ResultBatch.
-	Epoch         uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// RecoveryState.restore_count when the job was first opened.
+	RestoreCount  uint64 `protobuf:"varint,5,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +744,13 @@ func (x *JobState) GetCounts() []*PhaseCount {
 func (x *JobState) GetEpoch() uint64 {
 	if x != nil {
 		return x.Epoch
+	}
+	return 0
+}
+
+func (x *JobState) GetRestoreCount() uint64 {
+	if x != nil {
+		return x.RestoreCount
 	}
 	return 0
 }
@@ -1511,12 +1520,13 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x12last_signed_unix_s\x18\x18 \x01(\x03R\x0flastSignedUnixS\x12\x19\n" +
 	"\bowner_id\x18\x19 \x01(\x04R\aownerId\x12.\n" +
 	"\x13has_removed_uploads\x18\x1a \x01(\bR\x11hasRemovedUploads\x12!\n" +
-	"\fstaged_bytes\x18\x1b \x01(\x03R\vstagedBytes\"\x81\x01\n" +
+	"\fstaged_bytes\x18\x1b \x01(\x03R\vstagedBytes\"\xa6\x01\n" +
 	"\bJobState\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x123\n" +
 	"\x06counts\x18\x03 \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x12\x14\n" +
-	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\"\x81\x01\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
+	"\rrestore_count\x18\x05 \x01(\x04R\frestoreCount\"\x81\x01\n" +
 	"\vReservation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +

@@ -54,7 +54,15 @@ func (m *Machine) getJobState(id string, forUpdate bool) *metadatapb.JobState {
 
 func (m *Machine) openJob(id string) {
 	state := m.getJobState(id, true)
-	state.Open = !state.Closed
+	if !state.Open && !state.Closed {
+		state.Open, state.RestoreCount = true, m.getRecovery(false).RestoreCount
+	}
+}
+
+// isJobEndedByRestore reports whether the job has not been opened since the last restore, which may have undone its
+// state. Its scheduler may still run, and rely on reservations and outputs that the restore has dropped.
+func (m *Machine) isJobEndedByRestore(id string) bool {
+	return m.getJobState(id, false).RestoreCount < m.getRecovery(false).RestoreCount
 }
 
 func (m *Machine) closeJob(id string) *metadatapb.JobState {

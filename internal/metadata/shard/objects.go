@@ -39,6 +39,9 @@ func (m *Machine) checkCondition(condition *metadatapb.Condition, current *metad
 	if jobID := condition.GetJobId(); jobID != "" && condition.JobEpoch < m.getJobState(jobID, false).Epoch {
 		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
 	}
+	if jobID := condition.GetJobId(); jobID != "" && m.isJobEndedByRestore(jobID) {
+		return newOutcome(metadatapb.Code_CODE_JOB_RESTORED)
+	}
 	if rejection := m.checkPublication(condition); rejection != nil {
 		return rejection
 	}

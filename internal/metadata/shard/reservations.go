@@ -102,6 +102,9 @@ func (m *Machine) findOwnReservation(
 
 // reserveFiles never waits for a reservation, so two tasks cannot deadlock. It is idempotent.
 func (m *Machine) reserveFiles(bucketID uint64, batch *metadatapb.FileBatch) *metadatapb.Outcome {
+	if m.isJobEndedByRestore(batch.JobId) {
+		return newOutcome(metadatapb.Code_CODE_JOB_RESTORED)
+	}
 	if m.getJobState(batch.JobId, false).Closed {
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}

@@ -127,7 +127,53 @@ func TestRestoreEndsAllReservations(t *testing.T) {
 	s.applyCommand(s.index, &metadatapb.Command{Version: FormatVersion, Restored: true})
 	require.Equal(t, metadatapb.Code_CODE_OK, s.putKey("a"))
 	// The staged object's copies may be gone.
+	s.openJob("job")
 	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_NO_SUCH_KEY}, s.reserveFiles(newFileBatch("a")).ResultCodes)
+}
+
+func (s *reservationScenario) openJob(id string) {
+	require.Nil(s.t, s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: id}}))
+}
+
+func TestRestoreRejectsTheWritesOfEarlierJobs(t *testing.T) {
+	s := newReservationScenario(t, "a")
+	restoreShard := func() {
+		s.index++
+		s.applyCommand(s.index, &metadatapb.Command{Version: FormatVersion, Restored: true})
+	}
+	commitBatch := func(jobID string, results ...[]byte) metadatapb.Code {
+		naming := &metadatapb.OutputNaming{BucketId: testBucketID}
+		batch := &metadatapb.ResultBatch{JobId: jobID, Epoch: 1, Naming: naming, Results: results}
+		return s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: batch}}).GetCode()
+	}
+	result, err := (&metadatapb.NewResult{Task: []byte("task")}).MarshalVT()
+	require.NoError(t, err)
+	requireWriteCodes := func(jobID string, expected metadatapb.Code) {
+		t.Helper()
+		require.Equal(t, expected, commitBatch(jobID, result), "commit of %s", jobID)
+		files := newFileBatch("b")
+		files.JobId = jobID
+		s.putKey(stagingPrefix + "b")
+		require.Equal(t, expected, s.reserveFiles(files).GetCode(), "reservation of %s", jobID)
+		s.putKey("replaced")
+		deletion := &metadatapb.DeleteObject{Key: "replaced", Condition: &metadatapb.Condition{JobId: jobID, JobEpoch: 1}}
+		outcome := s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteObject{DeleteObject: deletion}})
+		require.Equal(t, expected, outcome.GetCode(), "deletion of %s", jobID)
+		require.Equal(t, metadatapb.Code_CODE_OK, commitBatch(jobID), "fence of %s", jobID)
+	}
+	s.openJob("job")
+	require.Nil(t, s.reserveFiles(newFileBatch("a")))
+	restoreShard()
+	requireWriteCodes("job", metadatapb.Code_CODE_JOB_RESTORED)
+	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_NO_SUCH_KEY}, s.linkFiles("a").ResultCodes)
+	s.openJob("job") // The request may be resent.
+	requireWriteCodes("job", metadatapb.Code_CODE_JOB_RESTORED)
+	requireWriteCodes("job-absent-from-backup", metadatapb.Code_CODE_JOB_RESTORED)
+
+	s.openJob("later-job")
+	requireWriteCodes("later-job", metadatapb.Code_CODE_OK)
+	restoreShard()
+	requireWriteCodes("later-job", metadatapb.Code_CODE_JOB_RESTORED)
 }
 
 func TestBackupRefusesReservationsUntilItsSnapshotOrItsTimeout(t *testing.T) {

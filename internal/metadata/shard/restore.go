@@ -112,6 +112,7 @@ func (m *Machine) resolveRestoredWrites(backup *metadatapb.Backup) {
 
 // endJobs does work for each active job and each pin. The leader's cleanup deletes the versions and outputs.
 func (m *Machine) endJobs() {
+	m.getRecovery(true).RestoreCount++ // This fences every job; see isJobEndedByRestore.
 	m.cancelActiveJobs()
 	m.endReservations(func(*metadatapb.Reservation) bool { return true })
 	for _, snapshotID := range slices.Sorted(maps.Keys(m.pins)) {

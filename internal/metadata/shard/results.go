@@ -43,7 +43,11 @@ func (m *Machine) commitBatch(bucket *metadatapb.BucketRef, batch *metadatapb.Re
 	if batch.Epoch < state.Epoch {
 		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
 	}
-	if state.Epoch = batch.Epoch; !state.Open && len(batch.Results) > 0 {
+	// An empty batch is the fence of the scheduler that ends the job.
+	if state.Epoch = batch.Epoch; len(batch.Results) > 0 && m.isJobEndedByRestore(batch.JobId) {
+		return newOutcome(metadatapb.Code_CODE_JOB_RESTORED)
+	}
+	if !state.Open && len(batch.Results) > 0 {
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
 	w := newBatchApplier(m, bucket, batch, state)
