@@ -7,7 +7,7 @@ var (
 	shardTests       = PackageTests{"internal/metadata/shard", "."}
 	markTests        = PackageTests{"internal/consensus", "Mark|Confirmed|Outvote"}
 	restoreTests     = PackageTests{"internal/maintenance", "Mark|Restore|RolledBack"}
-	lostResultsTests = PackageTests{"internal/job", "Restore"}
+	lostResultsTests = PackageTests{"internal/job/scheduler", "ShardsLack"}
 )
 
 var packageMutants = []Mutant{
