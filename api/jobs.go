@@ -3,16 +3,21 @@ package api
 
 import "time"
 
-// PhaseType is "map", "reduce" or "reduce-files".
+// PhaseType is "map", "worker", "reduce" or "reduce-files".
 type PhaseType string
 
 // Phase types.
 const (
-	Map    PhaseType = "map"
+	Map PhaseType = "map"
+	// Worker is a map phase whose process serves task after task.
+	Worker PhaseType = "worker"
 	Reduce PhaseType = "reduce"
 	// ReduceFiles has one task, which sees files below $MOBULA_INPUT_DIR.
 	ReduceFiles PhaseType = "reduce-files"
 )
+
+// IsMap reports whether a phase of this type runs once for each output of the previous phase, or for each input.
+func (t PhaseType) IsMap() bool { return t == Map || t == Worker }
 
 // Phase is one step of a job.
 type Phase struct {

@@ -924,7 +924,7 @@ components:
       type: object
       required: [type, command]
       properties:
-        type: {type: string, enum: [map, reduce, reduce-files]}
+        type: {type: string, enum: [map, worker, reduce, reduce-files]}
         command: {type: string}
         reducer_count: {type: integer, default: 1}
     Asset:

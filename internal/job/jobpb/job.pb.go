@@ -163,7 +163,9 @@ type Stage struct {
 	ReducerCount uint32   `protobuf:"varint,2,opt,name=reducer_count,json=reducerCount,proto3" json:"reducer_count,omitempty"`
 	Commands     []string `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The reducer sees the files of the previous stage, or the inputs.
-	ReadsFiles    bool `protobuf:"varint,4,opt,name=reads_files,json=readsFiles,proto3" json:"reads_files,omitempty"`
+	ReadsFiles bool `protobuf:"varint,4,opt,name=reads_files,json=readsFiles,proto3" json:"reads_files,omitempty"`
+	// The elements of commands that are workers.
+	WorkerIndexes []uint32 `protobuf:"varint,53,rep,packed,name=worker_indexes,json=workerIndexes,proto3" json:"worker_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *Stage) GetReadsFiles() bool {
 		return x.ReadsFiles
 	}
 	return false
+}
+
+func (x *Stage) GetWorkerIndexes() []uint32 {
+	if x != nil {
+		return x.WorkerIndexes
+	}
+	return nil
 }
 
 // Limits holds the limits that the user gave. Zero selects the default.
@@ -3424,14 +3433,15 @@ var File_internal_job_jobpb_job_proto protoreflect.FileDescriptor
 const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/job/jobpb/job.proto\x12\n" +
-	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\x1a*internal/metadata/metadatapb/records.proto\"\x8a\x01\n" +
+	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\x1a*internal/metadata/metadatapb/records.proto\"\xb1\x01\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vfirst_phase\x18\x01 \x01(\rR\n" +
 	"firstPhase\x12#\n" +
 	"\rreducer_count\x18\x02 \x01(\rR\freducerCount\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\tR\bcommands\x12\x1f\n" +
 	"\vreads_files\x18\x04 \x01(\bR\n" +
-	"readsFiles\"\x89\x01\n" +
+	"readsFiles\x12%\n" +
+	"\x0eworker_indexes\x185 \x03(\rR\rworkerIndexes\"\x89\x01\n" +
 	"\x06Limits\x12\x1e\n" +
 	"\n" +
 	"millicores\x18\x01 \x01(\x04R\n" +
