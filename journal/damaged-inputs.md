@@ -100,3 +100,10 @@ A program that seeks a million times therefore loses minutes until its file is k
 
 `BenchmarkCheck`, in compressed MB/s on one core: CRAM 1,900, zstd 110, gzip and BGZF 52, xz 11, bzip2 3.7.
 `TestCheckAgreesWithTheTools -variants 150` ran 150 truncations and bit flips of each of 12 files against the real programs.
+
+## A task's own files
+
+A script that hides the failure of Python's `gzip` on a file that the task has made still succeeds. Two observations were considered, and neither was built.
+Failing for any hidden non-zero status would fail `python3 -c 'import x' || fallback` in every script, whose tests are not seen.
+Checking every compressed file that a task reads would stop each `close` and `lseek` of all tasks, and would fail those that read a file while it grows, or cut one on purpose.
+So it is an assumption about scripts, which the manual states.

@@ -82,3 +82,8 @@ and a `#` header above a row without its optional column each dropped or repeate
 | The first record, or `--header-lines N`; content can only refuse | Refuses some valid tables: R's row names, columns named by numbers, `NA` in the first row's only numeric column. |
 
 Chosen: the last. A wrong sign now costs one flag instead of a wrong count. A table of text alone that lacks a header, or has a title as wide as its rows, is identical to a table with one header line, and is split as one.
+
+## Tables without numbers
+
+Such a table shows no sign if it lacks a header. One more sign was considered: a field of the first record that recurs in its column. It would refuse an ordinary table whose column `smoker` has
+the values `smoker` and `non-smoker`, and still miss one of unique names. So `csv` stays a declaration that the first record is the header.

@@ -183,3 +183,14 @@ func TestMissingFileExplainsNoDamageOfAnother(t *testing.T) {
 		s.requireOutput("echo a | zstd --long=28 >a.zst; sh -c 'zstd -dcqq --long=28 absent.zst a.zst | cat'", "a\n")
 	}
 }
+
+func TestOnlyAScriptsStatusReportsALibrarysFailureOnTheTasksOwnFile(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requirePrograms("python3")
+	const writer = "seq 1000 | gzip | head -c 100 >a.gz; "
+	const reader = `python3 -c "import gzip, sys; print(gzip.open(sys.argv[1]).read())" a.gz | wc -c`
+	s.requireFailure(writer+reader, api.NonZeroExit, "python3 (stage 1 of 2)")
+	s.requireFailure(writer+"bash -c 'set -eo pipefail; "+reader+"'", api.NonZeroExit, "bash")
+	s.requireOutput(writer+"bash -c '"+reader+"'", "0\n")
+}

@@ -213,3 +213,22 @@ func TestAmbiguousTableHeaderMustBeDeclared(t *testing.T) {
 		}
 	}
 }
+
+// The two tables differ in no way that a program could detect, so only the declaration decides.
+func TestDeclarationDecidesWhetherATableWithoutNumbersHasAHeader(t *testing.T) {
+	rows := strings.Repeat("bob,smoker\n", 100)
+	for _, first := range []string{"name,smoker\n", "alice,smoker\n"} {
+		for _, lacksHeader := range []bool{false, true} {
+			pieces, _, err := listPieces([]byte(first+rows), 70, Format{Name: api.SplitCSV, LacksHeader: lacksHeader})
+			require.NoError(t, err)
+			pieces = slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" })
+			require.Greater(t, len(pieces), 1)
+			content, expectedCount := strings.Join(pieces, ""), len(pieces)
+			if lacksHeader {
+				expectedCount = 1
+			}
+			require.Equal(t, expectedCount, strings.Count(content, first))
+			require.Equal(t, rows, strings.ReplaceAll(content, first, ""))
+		}
+	}
+}
