@@ -25,6 +25,9 @@ type Phase struct {
 	Command string    `json:"command"`
 	// ReducerCount is the task count of a reduce phase. Zero means 1.
 	ReducerCount int `json:"reducer_count,omitempty"`
+	// The nonzero Limits, and Image unless it is empty, replace the job's in this phase.
+	Limits Limits `json:"limits,omitzero"`
+	Image  string `json:"image,omitempty"`
 }
 
 // JoinMode says how a single reducer's pieces, the outputs of a split input's, and several final outputs are concatenated.
@@ -97,6 +100,14 @@ type JobSpec struct {
 	// that many leading lines. Without either, an input fails if its first record may not be its header.
 	NoHeader    bool `json:"no_header,omitempty"`
 	HeaderLines int  `json:"header_lines,omitempty"`
+	// Name is a label, which need not be unique.
+	Name string `json:"name,omitempty"`
+	// MaxTasks, unless zero, bounds the job's running tasks.
+	MaxTasks int `json:"max_tasks,omitempty"`
+	// A task that exceeds its memory limit runs again with twice as much, up to MaxMemoryBytes.
+	MaxMemoryBytes int64 `json:"max_memory_bytes,omitempty"`
+	// After lists jobs that must succeed first. Until then the job is queued, and has pinned no input.
+	After []string `json:"after,omitempty"`
 }
 
 // MaxAssetFileCount bounds the files of all assets of a job.
@@ -121,6 +132,9 @@ type RetryRequest struct {
 	AllowPartial bool `json:"allow_partial,omitempty"`
 	// AllowDamagedInputs sets JobSpec.AllowDamagedInputs. False keeps its value.
 	AllowDamagedInputs bool `json:"allow_damaged_inputs,omitempty"`
+	// MaxTasks and MaxMemoryBytes are as in JobSpec. Zero keeps their values.
+	MaxTasks       int   `json:"max_tasks,omitempty"`
+	MaxMemoryBytes int64 `json:"max_memory_bytes,omitempty"`
 }
 
 // DryRun describes the inputs that a job would have.
@@ -137,13 +151,17 @@ type DryRun struct {
 // JobState is the state of a job.
 type JobState string
 
-// Job states. All but JobRunning are final.
+// Job states.
 const (
+	JobQueued    JobState = "queued"
 	JobRunning   JobState = "running"
 	JobSucceeded JobState = "succeeded"
 	JobFailed    JobState = "failed"
 	JobCancelled JobState = "cancelled"
 )
+
+// IsFinal reports whether a job in this state has ended.
+func (s JobState) IsFinal() bool { return s != JobQueued && s != JobRunning }
 
 // JobStatus is a job's progress. The first three counts are of inputs.
 type JobStatus struct {
@@ -155,6 +173,14 @@ type JobStatus struct {
 	RunningCount     int64    `json:"running_count"`
 	RetryCount       int64    `json:"retry_count"`
 	RemoteInputCount int64    `json:"remote_input_count"`
+	// InputCountIsLowerBound is set while the inputs of a large job are being counted, and if the job was
+	// aborted before that had ended, as by a restore. FailedCount of such an ended job is a lower bound too.
+	InputCountIsLowerBound bool `json:"input_count_is_lower_bound,omitempty"`
+	// These four are as in JobSpec.
+	Name           string   `json:"name,omitempty"`
+	After          []string `json:"after,omitempty"`
+	MaxTasks       int      `json:"max_tasks,omitempty"`
+	MaxMemoryBytes int64    `json:"max_memory_bytes,omitempty"`
 	// HiddenCount counts the objects that the globs leave out only because a wildcard does not match a leading dot.
 	HiddenCount int64 `json:"hidden_count"`
 	// ReusedCount counts the inputs whose results come from a reused or retried job.
@@ -167,7 +193,7 @@ type JobStatus struct {
 	// Inputs are the first inputs as they were submitted, and OmittedInputCount counts the others.
 	Inputs            []string `json:"inputs,omitempty"`
 	OmittedInputCount int64    `json:"omitted_input_count,omitempty"`
-	// Waiting says why a running job makes no progress.
+	// Waiting says why a queued or running job makes no progress.
 	Waiting string `json:"waiting,omitempty"`
 	// Stderr is unset if no successful task wrote to stderr.
 	Stderr *StderrSummary `json:"stderr,omitempty"`
@@ -257,6 +283,11 @@ type TaskResult struct {
 	Seconds         float64 `json:"seconds,omitempty"`
 	PeakMemoryBytes int64   `json:"peak_memory_bytes,omitempty"`
 	Reused          bool    `json:"reused,omitempty"`
+	// LogID names the FailureLog of a failed task. If it is empty, Stdout and Error.Stderr are all that is kept.
+	LogID  string `json:"log_id,omitempty"`
+	Stdout []byte `json:"stdout,omitempty"`
+	// LogError says why a failed task has no FailureLog although it has written more than the result holds.
+	LogError string `json:"log_error,omitempty"`
 }
 
 // JobLogs holds the recent stderr of a job's running tasks.

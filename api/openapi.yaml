@@ -894,6 +894,8 @@ components:
         limits: {$ref: "#/components/schemas/Limits"}
         allow_partial: {type: boolean, description: Run the reduce phases even if inputs fail again. False keeps the job's setting.}
         allow_damaged_inputs: {type: boolean, description: Turn the check of compressed inputs off. False keeps the job's setting.}
+        max_tasks: {type: integer, description: Zero keeps the job's setting.}
+        max_memory_bytes: {type: integer, description: Zero keeps the job's setting.}
     JobSpec:
       type: object
       required: [phases]
@@ -920,6 +922,10 @@ components:
         split_format: {type: string, enum: [fastq, fasta, csv, tsv, vcf, sam], description: Keep records whole and repeat the header in every piece.}
         no_header: {type: boolean, description: The csv or tsv inputs have no header.}
         header_lines: {type: integer, description: The number of leading lines that are the header of the csv or tsv inputs. By default it is the first record.}
+        name: {type: string, description: "A label of up to 256 bytes, which need not be unique."}
+        max_tasks: {type: integer, description: The most tasks of the job that run at once.}
+        max_memory_bytes: {type: integer, description: "A task that exceeds its memory limit runs again with twice as much, up to this."}
+        after: {type: array, items: {type: string}, description: "The IDs of jobs that must succeed first. Until then the job is queued, and has pinned no input."}
     Phase:
       type: object
       required: [type, command]
@@ -927,6 +933,8 @@ components:
         type: {type: string, enum: [map, worker, reduce, reduce-files]}
         command: {type: string}
         reducer_count: {type: integer, default: 1}
+        limits: {$ref: "#/components/schemas/Limits"}
+        image: {type: string, description: "This and the given limits replace the job's in this phase."}
     Asset:
       type: object
       required: [url]
@@ -1040,7 +1048,7 @@ components:
       properties:
         image: {type: string, description: "The pinned [OWNER/]NAME@sha256:DIGEST, or host."}
         id: {type: string}
-        state: {type: string, enum: [running, succeeded, failed, cancelled]}
+        state: {type: string, enum: [queued, running, succeeded, failed, cancelled]}
         inputs: {type: array, items: {type: string}, description: The first inputs as they were submitted.}
         cpu_seconds: {type: number, description: The CPU time of the commands that have ended.}
         omitted_input_count: {type: integer, description: The submitted inputs beyond those.}
@@ -1052,9 +1060,14 @@ components:
         running_count: {type: integer}
         retry_count: {type: integer}
         remote_input_count: {type: integer}
+        input_count_is_lower_bound: {type: boolean, description: "The inputs are still being counted, or the job was aborted before that had ended."}
+        name: {type: string}
+        after: {type: array, items: {type: string}}
+        max_tasks: {type: integer}
+        max_memory_bytes: {type: integer}
         hidden_count: {type: integer, description: The objects that the globs leave out only because a wildcard does not match a leading dot.}
         reused_count: {type: integer}
-        waiting: {type: string, description: Why a running job makes no progress.}
+        waiting: {type: string, description: Why a queued or running job makes no progress.}
         stderr: {$ref: "#/components/schemas/StderrSummary"}
         error: {type: string, description: "Why the job failed, if no task's result says so."}
         retry_of: {type: string}
@@ -1102,6 +1115,9 @@ components:
         seconds: {type: number}
         peak_memory_bytes: {type: integer}
         reused: {type: boolean}
+        log_id: {type: string, description: "Names the FailureLog of a failed task. Without it, stdout and the error's stderr are all that is kept."}
+        stdout: {type: string, format: byte, description: The short stdout of a failed task.}
+        log_error: {type: string, description: Why a failed task has no FailureLog although it has written more than the result holds.}
     JobLogs:
       type: object
       properties:

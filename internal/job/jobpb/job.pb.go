@@ -37,6 +37,8 @@ const (
 	State_STATE_SUCCEEDED State = 3
 	State_STATE_FAILED    State = 4
 	State_STATE_CANCELLED State = 5
+	// The job waits for those of Plan.after_ids. Its plan has no snapshot, and only what its status shows.
+	State_STATE_QUEUED State = 6
 )
 
 // Enum value maps for State.
@@ -48,6 +50,7 @@ var (
 		3: "STATE_SUCCEEDED",
 		4: "STATE_FAILED",
 		5: "STATE_CANCELLED",
+		6: "STATE_QUEUED",
 	}
 	State_value = map[string]int32{
 		"STATE_SUBMITTING": 0,
@@ -56,6 +59,7 @@ var (
 		"STATE_SUCCEEDED":  3,
 		"STATE_FAILED":     4,
 		"STATE_CANCELLED":  5,
+		"STATE_QUEUED":     6,
 	}
 )
 
@@ -102,18 +106,21 @@ const (
 	OutcomeKind_OUTCOME_KIND_REPLACED OutcomeKind = 5
 	// The node has no spare capacity for an overflow assignment.
 	OutcomeKind_OUTCOME_KIND_DECLINED OutcomeKind = 6
+	// The task's reservation exceeds all resources of the node.
+	OutcomeKind_OUTCOME_KIND_TOO_LARGE OutcomeKind = 50
 )
 
 // Enum value maps for OutcomeKind.
 var (
 	OutcomeKind_name = map[int32]string{
-		0: "OUTCOME_KIND_DISCARDED",
-		1: "OUTCOME_KIND_SUCCEEDED",
-		2: "OUTCOME_KIND_FAILED",
-		3: "OUTCOME_KIND_UNREADABLE",
-		4: "OUTCOME_KIND_DEFERRED",
-		5: "OUTCOME_KIND_REPLACED",
-		6: "OUTCOME_KIND_DECLINED",
+		0:  "OUTCOME_KIND_DISCARDED",
+		1:  "OUTCOME_KIND_SUCCEEDED",
+		2:  "OUTCOME_KIND_FAILED",
+		3:  "OUTCOME_KIND_UNREADABLE",
+		4:  "OUTCOME_KIND_DEFERRED",
+		5:  "OUTCOME_KIND_REPLACED",
+		6:  "OUTCOME_KIND_DECLINED",
+		50: "OUTCOME_KIND_TOO_LARGE",
 	}
 	OutcomeKind_value = map[string]int32{
 		"OUTCOME_KIND_DISCARDED":  0,
@@ -123,6 +130,7 @@ var (
 		"OUTCOME_KIND_DEFERRED":   4,
 		"OUTCOME_KIND_REPLACED":   5,
 		"OUTCOME_KIND_DECLINED":   6,
+		"OUTCOME_KIND_TOO_LARGE":  50,
 	}
 )
 
@@ -537,7 +545,16 @@ type Plan struct {
 	// Holds the files that wait for their publication. Unset before format version 3, where the intermediate bucket does.
 	StagingBucket *clusterpb.Bucket `protobuf:"bytes,63,opt,name=staging_bucket,json=stagingBucket,proto3" json:"staging_bucket,omitempty"`
 	// The first is the job's. Each is pinned in the snapshot, and its bucket is among buckets. None means the host.
-	Images        []*clusterpb.Image `protobuf:"bytes,110,rep,name=images,proto3" json:"images,omitempty"`
+	Images []*clusterpb.Image `protobuf:"bytes,110,rep,name=images,proto3" json:"images,omitempty"`
+	Name   string             `protobuf:"bytes,500,opt,name=name,proto3" json:"name,omitempty"`
+	// Zero means no limit.
+	MaxTaskCount uint32 `protobuf:"varint,501,opt,name=max_task_count,json=maxTaskCount,proto3" json:"max_task_count,omitempty"`
+	// A task that exceeds its memory limit runs again with twice as much, up to this.
+	MaxMemoryBytes uint64 `protobuf:"varint,502,opt,name=max_memory_bytes,json=maxMemoryBytes,proto3" json:"max_memory_bytes,omitempty"`
+	// By phase index. Empty if no phase has any.
+	PhaseSettings []*PhaseSettings `protobuf:"bytes,503,rep,name=phase_settings,json=phaseSettings,proto3" json:"phase_settings,omitempty"`
+	// The jobs that must succeed before this one pins its inputs.
+	AfterIds      []string `protobuf:"bytes,504,rep,name=after_ids,json=afterIds,proto3" json:"after_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +848,95 @@ func (x *Plan) GetImages() []*clusterpb.Image {
 	return nil
 }
 
+func (x *Plan) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Plan) GetMaxTaskCount() uint32 {
+	if x != nil {
+		return x.MaxTaskCount
+	}
+	return 0
+}
+
+func (x *Plan) GetMaxMemoryBytes() uint64 {
+	if x != nil {
+		return x.MaxMemoryBytes
+	}
+	return 0
+}
+
+func (x *Plan) GetPhaseSettings() []*PhaseSettings {
+	if x != nil {
+		return x.PhaseSettings
+	}
+	return nil
+}
+
+func (x *Plan) GetAfterIds() []string {
+	if x != nil {
+		return x.AfterIds
+	}
+	return nil
+}
+
+// PhaseSettings replace the job's in one phase.
+type PhaseSettings struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Limits *Limits                `protobuf:"bytes,1,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Pinned like the job's. Unset means the job's, and one without a digest the host.
+	Image         *clusterpb.Image `protobuf:"bytes,2,opt,name=image,proto3" json:"image,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PhaseSettings) Reset() {
+	*x = PhaseSettings{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PhaseSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PhaseSettings) ProtoMessage() {}
+
+func (x *PhaseSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PhaseSettings.ProtoReflect.Descriptor instead.
+func (*PhaseSettings) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PhaseSettings) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *PhaseSettings) GetImage() *clusterpb.Image {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
 // AssetSummary describes an object or a directory that the user named as an asset.
 type AssetSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -846,7 +952,7 @@ type AssetSummary struct {
 
 func (x *AssetSummary) Reset() {
 	*x = AssetSummary{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +964,7 @@ func (x *AssetSummary) String() string {
 func (*AssetSummary) ProtoMessage() {}
 
 func (x *AssetSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +977,7 @@ func (x *AssetSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetSummary.ProtoReflect.Descriptor instead.
 func (*AssetSummary) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{6}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AssetSummary) GetUrl() string {
@@ -922,13 +1028,15 @@ type Progress struct {
 	EndedReducerCount  int64 `protobuf:"varint,60,opt,name=ended_reducer_count,json=endedReducerCount,proto3" json:"ended_reducer_count,omitempty"`
 	FailedReducerCount int64 `protobuf:"varint,61,opt,name=failed_reducer_count,json=failedReducerCount,proto3" json:"failed_reducer_count,omitempty"`
 	CpuUs              int64 `protobuf:"varint,62,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The job has, or had, inputs that input_count leaves out.
+	IsInputCountPartial bool `protobuf:"varint,500,opt,name=is_input_count_partial,json=isInputCountPartial,proto3" json:"is_input_count_partial,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1048,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1061,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Progress) GetInputCount() int64 {
@@ -1054,6 +1162,13 @@ func (x *Progress) GetCpuUs() int64 {
 	return 0
 }
 
+func (x *Progress) GetIsInputCountPartial() bool {
+	if x != nil {
+		return x.IsInputCountPartial
+	}
+	return false
+}
+
 // StderrSummary describes the successful tasks, of all stages, that wrote to stderr.
 type StderrSummary struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1068,7 +1183,7 @@ type StderrSummary struct {
 
 func (x *StderrSummary) Reset() {
 	*x = StderrSummary{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1195,7 @@ func (x *StderrSummary) String() string {
 func (*StderrSummary) ProtoMessage() {}
 
 func (x *StderrSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1208,7 @@ func (x *StderrSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StderrSummary.ProtoReflect.Descriptor instead.
 func (*StderrSummary) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StderrSummary) GetTaskCount() int64 {
@@ -1127,7 +1242,7 @@ type StderrLine struct {
 
 func (x *StderrLine) Reset() {
 	*x = StderrLine{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1139,7 +1254,7 @@ func (x *StderrLine) String() string {
 func (*StderrLine) ProtoMessage() {}
 
 func (x *StderrLine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1152,7 +1267,7 @@ func (x *StderrLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StderrLine.ProtoReflect.Descriptor instead.
 func (*StderrLine) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StderrLine) GetText() string {
@@ -1214,13 +1329,15 @@ type Record struct {
 	Init           *InitResult `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
 	// Set in a final state: the tasks that have failed after their commit, because their files were withdrawn. See computeTaskHash.
 	WithdrawnTaskHashes []uint64 `protobuf:"fixed64,73,rep,packed,name=withdrawn_task_hashes,json=withdrawnTaskHashes,proto3" json:"withdrawn_task_hashes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// In STATE_QUEUED: the key of the hidden object that holds the submitted specification.
+	SpecKey       string `protobuf:"bytes,500,opt,name=spec_key,json=specKey,proto3" json:"spec_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1349,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1362,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -1437,6 +1554,13 @@ func (x *Record) GetWithdrawnTaskHashes() []uint64 {
 	return nil
 }
 
+func (x *Record) GetSpecKey() string {
+	if x != nil {
+		return x.SpecKey
+	}
+	return ""
+}
+
 // InitResult is the one outcome of a job's init command that counts.
 type InitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1453,7 +1577,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1589,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1602,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InitResult) GetFailure() *Failure {
@@ -1519,7 +1643,7 @@ type HostChange struct {
 
 func (x *HostChange) Reset() {
 	*x = HostChange{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1655,7 @@ func (x *HostChange) String() string {
 func (*HostChange) ProtoMessage() {}
 
 func (x *HostChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,7 +1668,7 @@ func (x *HostChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostChange.ProtoReflect.Descriptor instead.
 func (*HostChange) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HostChange) GetUnixMs() int64 {
@@ -1555,18 +1679,25 @@ func (x *HostChange) GetUnixMs() int64 {
 }
 
 type Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
-	ExitCode      int32                  `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Stderr        string                 `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Code     string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
+	ExitCode int32                  `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
+	Message  string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Stderr   string                 `protobuf:"bytes,4,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	// Names the hidden object with the task's FailureLog. Without one, stdout has a short stdout,
+	// or log_error says why more is not kept.
+	LogId    string `protobuf:"bytes,500,opt,name=log_id,json=logId,proto3" json:"log_id,omitempty"`
+	Stdout   []byte `protobuf:"bytes,501,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	LogError string `protobuf:"bytes,502,opt,name=log_error,json=logError,proto3" json:"log_error,omitempty"`
+	// Of MemoryLimitExceeded in a PieceResponse: the limit of the command that has failed.
+	MemoryLimitBytes uint64 `protobuf:"varint,503,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1709,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1722,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Failure) GetCode() string {
@@ -1620,6 +1751,148 @@ func (x *Failure) GetStderr() string {
 		return x.Stderr
 	}
 	return ""
+}
+
+func (x *Failure) GetLogId() string {
+	if x != nil {
+		return x.LogId
+	}
+	return ""
+}
+
+func (x *Failure) GetStdout() []byte {
+	if x != nil {
+		return x.Stdout
+	}
+	return nil
+}
+
+func (x *Failure) GetLogError() string {
+	if x != nil {
+		return x.LogError
+	}
+	return ""
+}
+
+func (x *Failure) GetMemoryLimitBytes() uint64 {
+	if x != nil {
+		return x.MemoryLimitBytes
+	}
+	return 0
+}
+
+// FailureLog is what a failed task keeps of its streams.
+type FailureLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stderr        *StreamExcerpt         `protobuf:"bytes,1,opt,name=stderr,proto3" json:"stderr,omitempty"`
+	Stdout        *StreamExcerpt         `protobuf:"bytes,2,opt,name=stdout,proto3" json:"stdout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailureLog) Reset() {
+	*x = FailureLog{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailureLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailureLog) ProtoMessage() {}
+
+func (x *FailureLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailureLog.ProtoReflect.Descriptor instead.
+func (*FailureLog) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FailureLog) GetStderr() *StreamExcerpt {
+	if x != nil {
+		return x.Stderr
+	}
+	return nil
+}
+
+func (x *FailureLog) GetStdout() *StreamExcerpt {
+	if x != nil {
+		return x.Stdout
+	}
+	return nil
+}
+
+// StreamExcerpt has the first and the last bytes of a stream of size bytes. They do not overlap.
+type StreamExcerpt struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Head          []byte                 `protobuf:"bytes,1,opt,name=head,proto3" json:"head,omitempty"`
+	Tail          []byte                 `protobuf:"bytes,2,opt,name=tail,proto3" json:"tail,omitempty"`
+	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StreamExcerpt) Reset() {
+	*x = StreamExcerpt{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StreamExcerpt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StreamExcerpt) ProtoMessage() {}
+
+func (x *StreamExcerpt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StreamExcerpt.ProtoReflect.Descriptor instead.
+func (*StreamExcerpt) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StreamExcerpt) GetHead() []byte {
+	if x != nil {
+		return x.Head
+	}
+	return nil
+}
+
+func (x *StreamExcerpt) GetTail() []byte {
+	if x != nil {
+		return x.Tail
+	}
+	return nil
+}
+
+func (x *StreamExcerpt) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
 }
 
 // Result is the body of a result row. The row's phase is the stage index.
@@ -1659,7 +1932,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1944,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1957,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Result) GetFormatVersion() uint32 {
@@ -1820,7 +2093,7 @@ type OutputFile struct {
 
 func (x *OutputFile) Reset() {
 	*x = OutputFile{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +2105,7 @@ func (x *OutputFile) String() string {
 func (*OutputFile) ProtoMessage() {}
 
 func (x *OutputFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2118,7 @@ func (x *OutputFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
 func (*OutputFile) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutputFile) GetName() string {
@@ -1893,7 +2166,7 @@ type ReusedOutput struct {
 
 func (x *ReusedOutput) Reset() {
 	*x = ReusedOutput{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2178,7 @@ func (x *ReusedOutput) String() string {
 func (*ReusedOutput) ProtoMessage() {}
 
 func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2191,7 @@ func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReusedOutput.ProtoReflect.Descriptor instead.
 func (*ReusedOutput) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReusedOutput) GetBlob() *blobpb.Blob {
@@ -1977,16 +2250,18 @@ type Task struct {
 	// The task cannot run, and this is its result.
 	Failure *Failure `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The shard of the task's result, and the task's ordinal among those of its stage in that shard.
-	Shard         uint32 `protobuf:"varint,20,opt,name=shard,proto3" json:"shard,omitempty"`
-	Ordinal       uint64 `protobuf:"varint,21,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
-	IsInit        bool   `protobuf:"varint,90,opt,name=is_init,json=isInit,proto3" json:"is_init,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shard   uint32 `protobuf:"varint,20,opt,name=shard,proto3" json:"shard,omitempty"`
+	Ordinal uint64 `protobuf:"varint,21,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	IsInit  bool   `protobuf:"varint,90,opt,name=is_init,json=isInit,proto3" json:"is_init,omitempty"`
+	// Unless zero, an attempt has exceeded its memory limit, and each command has at least this much.
+	RaisedMemoryBytes uint64 `protobuf:"varint,500,opt,name=raised_memory_bytes,json=raisedMemoryBytes,proto3" json:"raised_memory_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2273,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2286,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Task) GetStage() uint32 {
@@ -2084,6 +2359,13 @@ func (x *Task) GetIsInit() bool {
 	return false
 }
 
+func (x *Task) GetRaisedMemoryBytes() uint64 {
+	if x != nil {
+		return x.RaisedMemoryBytes
+	}
+	return 0
+}
+
 type Assignment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Attempt uint64                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
@@ -2101,7 +2383,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2113,7 +2395,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2126,7 +2408,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Assignment) GetAttempt() uint64 {
@@ -2189,7 +2471,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2483,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2496,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ExchangeRequest) GetJobId() string {
@@ -2320,7 +2602,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2614,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2627,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Outcome) GetAttempt() uint64 {
@@ -2468,7 +2750,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2762,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2775,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
@@ -2561,7 +2843,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2573,7 +2855,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2586,7 +2868,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *EndRequest) GetJobId() string {
@@ -2606,7 +2888,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2618,7 +2900,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2631,7 +2913,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StatusRequest) GetJobId() string {
@@ -2665,7 +2947,7 @@ type OpenShellRequest struct {
 
 func (x *OpenShellRequest) Reset() {
 	*x = OpenShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2959,7 @@ func (x *OpenShellRequest) String() string {
 func (*OpenShellRequest) ProtoMessage() {}
 
 func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2972,7 @@ func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
 func (*OpenShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *OpenShellRequest) GetPlan() *Plan {
@@ -2753,7 +3035,7 @@ type ShellRequest struct {
 
 func (x *ShellRequest) Reset() {
 	*x = ShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2765,7 +3047,7 @@ func (x *ShellRequest) String() string {
 func (*ShellRequest) ProtoMessage() {}
 
 func (x *ShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2778,7 +3060,7 @@ func (x *ShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
 func (*ShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ShellRequest) GetShellId() string {
@@ -2847,7 +3129,7 @@ type ShellResponse struct {
 
 func (x *ShellResponse) Reset() {
 	*x = ShellResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +3141,7 @@ func (x *ShellResponse) String() string {
 func (*ShellResponse) ProtoMessage() {}
 
 func (x *ShellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +3154,7 @@ func (x *ShellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
 func (*ShellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ShellResponse) GetOffset() int64 {
@@ -2928,7 +3210,7 @@ type AssetRequest struct {
 
 func (x *AssetRequest) Reset() {
 	*x = AssetRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2940,7 +3222,7 @@ func (x *AssetRequest) String() string {
 func (*AssetRequest) ProtoMessage() {}
 
 func (x *AssetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2953,7 +3235,7 @@ func (x *AssetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
 func (*AssetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *AssetRequest) GetVersion() string {
@@ -2981,7 +3263,7 @@ type AssetResponse struct {
 
 func (x *AssetResponse) Reset() {
 	*x = AssetResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2993,7 +3275,7 @@ func (x *AssetResponse) String() string {
 func (*AssetResponse) ProtoMessage() {}
 
 func (x *AssetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3006,7 +3288,7 @@ func (x *AssetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
 func (*AssetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AssetResponse) GetParent() uint32 {
@@ -3035,7 +3317,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3329,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3342,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LogsRequest) GetJobId() string {
@@ -3093,7 +3375,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3105,7 +3387,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3118,7 +3400,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LogsResponse) GetLogs() []*TaskLog {
@@ -3143,7 +3425,7 @@ type TaskLog struct {
 
 func (x *TaskLog) Reset() {
 	*x = TaskLog{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3155,7 +3437,7 @@ func (x *TaskLog) String() string {
 func (*TaskLog) ProtoMessage() {}
 
 func (x *TaskLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3168,7 +3450,7 @@ func (x *TaskLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskLog.ProtoReflect.Descriptor instead.
 func (*TaskLog) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TaskLog) GetStage() uint32 {
@@ -3222,16 +3504,18 @@ type PieceRequest struct {
 	Delimiters string `protobuf:"bytes,254,opt,name=delimiters,proto3" json:"delimiters,omitempty"`
 	IsFirst    bool   `protobuf:"varint,8,opt,name=is_first,json=isFirst,proto3" json:"is_first,omitempty"`
 	// Summarize the chunk, and run nothing. A compressed chunk is kept for the next request with this id.
-	Summarizes    bool   `protobuf:"varint,9,opt,name=summarizes,proto3" json:"summarizes,omitempty"`
-	Id            uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
-	End           int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Summarizes bool   `protobuf:"varint,9,opt,name=summarizes,proto3" json:"summarizes,omitempty"`
+	Id         uint64 `protobuf:"fixed64,10,opt,name=id,proto3" json:"id,omitempty"`
+	End        int64  `protobuf:"varint,11,opt,name=end,proto3" json:"end,omitempty"`
+	// As in Task.
+	RaisedMemoryBytes uint64 `protobuf:"varint,500,opt,name=raised_memory_bytes,json=raisedMemoryBytes,proto3" json:"raised_memory_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3243,7 +3527,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3256,7 +3540,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PieceRequest) GetJobId() string {
@@ -3357,6 +3641,13 @@ func (x *PieceRequest) GetEnd() int64 {
 	return 0
 }
 
+func (x *PieceRequest) GetRaisedMemoryBytes() uint64 {
+	if x != nil {
+		return x.RaisedMemoryBytes
+	}
+	return 0
+}
+
 type PieceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A split.Summary.
@@ -3372,7 +3663,7 @@ type PieceResponse struct {
 
 func (x *PieceResponse) Reset() {
 	*x = PieceResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3384,7 +3675,7 @@ func (x *PieceResponse) String() string {
 func (*PieceResponse) ProtoMessage() {}
 
 func (x *PieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3397,7 +3688,7 @@ func (x *PieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceResponse.ProtoReflect.Descriptor instead.
 func (*PieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PieceResponse) GetSummary() []int64 {
@@ -3463,7 +3754,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\"\n" +
-	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\xae\f\n" +
+	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\xf6\r\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3511,12 +3802,20 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +
 	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\x12=\n" +
 	"\x0estaging_bucket\x18? \x01(\v2\x16.mobula.cluster.BucketR\rstagingBucket\x12-\n" +
-	"\x06images\x18n \x03(\v2\x15.mobula.cluster.ImageR\x06images\"f\n" +
+	"\x06images\x18n \x03(\v2\x15.mobula.cluster.ImageR\x06images\x12\x13\n" +
+	"\x04name\x18\xf4\x03 \x01(\tR\x04name\x12%\n" +
+	"\x0emax_task_count\x18\xf5\x03 \x01(\rR\fmaxTaskCount\x12)\n" +
+	"\x10max_memory_bytes\x18\xf6\x03 \x01(\x04R\x0emaxMemoryBytes\x12A\n" +
+	"\x0ephase_settings\x18\xf7\x03 \x03(\v2\x19.mobula.job.PhaseSettingsR\rphaseSettings\x12\x1c\n" +
+	"\tafter_ids\x18\xf8\x03 \x03(\tR\bafterIds\"h\n" +
+	"\rPhaseSettings\x12*\n" +
+	"\x06limits\x18\x01 \x01(\v2\x12.mobula.job.LimitsR\x06limits\x12+\n" +
+	"\x05image\x18\x02 \x01(\v2\x15.mobula.cluster.ImageR\x05image\"f\n" +
 	"\fAssetSummary\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\"\x8e\x04\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"\xc4\x04\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vinput_count\x18\x01 \x01(\x03R\n" +
 	"inputCount\x12'\n" +
@@ -3533,7 +3832,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\fhidden_count\x18\xfa\x01 \x01(\x03R\vhiddenCount\x12.\n" +
 	"\x13ended_reducer_count\x18< \x01(\x03R\x11endedReducerCount\x120\n" +
 	"\x14failed_reducer_count\x18= \x01(\x03R\x12failedReducerCount\x12\x15\n" +
-	"\x06cpu_us\x18> \x01(\x03R\x05cpuUs\"\x8f\x01\n" +
+	"\x06cpu_us\x18> \x01(\x03R\x05cpuUs\x124\n" +
+	"\x16is_input_count_partial\x18\xf4\x03 \x01(\bR\x13isInputCountPartial\"\x8f\x01\n" +
 	"\rStderrSummary\x12\x1d\n" +
 	"\n" +
 	"task_count\x18\x01 \x01(\x03R\ttaskCount\x125\n" +
@@ -3544,7 +3844,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\x86\t\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xa2\t\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -3577,7 +3877,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x13has_partial_listing\x18G \x01(\bR\x11hasPartialListing\x12'\n" +
 	"\x0fpublication_sum\x18J \x01(\x06R\x0epublicationSum\x12*\n" +
 	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\x122\n" +
-	"\x15withdrawn_task_hashes\x18I \x03(\x06R\x13withdrawnTaskHashes\x1aC\n" +
+	"\x15withdrawn_task_hashes\x18I \x03(\x06R\x13withdrawnTaskHashes\x12\x1a\n" +
+	"\bspec_key\x18\xf4\x03 \x01(\tR\aspecKey\x1aC\n" +
 	"\x15RejectedAttemptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10J\x04\bH\x10I\"\xac\x01\n" +
@@ -3589,12 +3890,24 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0econtent_digest\x18\x04 \x01(\fR\rcontentDigest\"%\n" +
 	"\n" +
 	"HostChange\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"l\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\xea\x01\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
-	"\x06stderr\x18\x04 \x01(\tR\x06stderr\"\x8d\x05\n" +
+	"\x06stderr\x18\x04 \x01(\tR\x06stderr\x12\x16\n" +
+	"\x06log_id\x18\xf4\x03 \x01(\tR\x05logId\x12\x17\n" +
+	"\x06stdout\x18\xf5\x03 \x01(\fR\x06stdout\x12\x1c\n" +
+	"\tlog_error\x18\xf6\x03 \x01(\tR\blogError\x12-\n" +
+	"\x12memory_limit_bytes\x18\xf7\x03 \x01(\x04R\x10memoryLimitBytes\"r\n" +
+	"\n" +
+	"FailureLog\x121\n" +
+	"\x06stderr\x18\x01 \x01(\v2\x19.mobula.job.StreamExcerptR\x06stderr\x121\n" +
+	"\x06stdout\x18\x02 \x01(\v2\x19.mobula.job.StreamExcerptR\x06stdout\"K\n" +
+	"\rStreamExcerpt\x12\x12\n" +
+	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
+	"\x04tail\x18\x02 \x01(\fR\x04tail\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\x8d\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3630,7 +3943,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tfile_keys\x18\x04 \x03(\tR\bfileKeys\x12;\n" +
 	"\routput_bucket\x18\x05 \x01(\v2\x16.mobula.cluster.BucketR\foutputBucket\x12\x1d\n" +
 	"\n" +
-	"output_key\x18\x06 \x01(\tR\toutputKeyJ\x04\b\a\x10\b\"\xf7\x02\n" +
+	"output_key\x18\x06 \x01(\tR\toutputKeyJ\x04\b\a\x10\b\"\xa8\x03\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -3641,7 +3954,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\afailure\x18\a \x01(\v2\x13.mobula.job.FailureR\afailure\x12\x14\n" +
 	"\x05shard\x18\x14 \x01(\rR\x05shard\x12\x18\n" +
 	"\aordinal\x18\x15 \x01(\x04R\aordinal\x12\x17\n" +
-	"\ais_init\x18Z \x01(\bR\x06isInit\"\x96\x01\n" +
+	"\ais_init\x18Z \x01(\bR\x06isInit\x12/\n" +
+	"\x13raised_memory_bytes\x18\xf4\x03 \x01(\x04R\x11raisedMemoryBytes\"\x96\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
@@ -3734,7 +4048,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x18\n" +
 	"\aattempt\x18\x03 \x01(\aR\aattempt\x12\x16\n" +
 	"\x06offset\x18\x04 \x01(\x03R\x06offset\x12\x12\n" +
-	"\x04data\x18\x05 \x01(\fR\x04data\"\xc1\x03\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\"\xf2\x03\n" +
 	"\fPieceRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x12\x16\n" +
@@ -3756,19 +4070,21 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"summarizes\x12\x0e\n" +
 	"\x02id\x18\n" +
 	" \x01(\x06R\x02id\x12\x10\n" +
-	"\x03end\x18\v \x01(\x03R\x03endJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb1\x01\n" +
+	"\x03end\x18\v \x01(\x03R\x03end\x12/\n" +
+	"\x13raised_memory_bytes\x18\xf4\x03 \x01(\x04R\x11raisedMemoryBytesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb1\x01\n" +
 	"\rPieceResponse\x12\x19\n" +
 	"\asummary\x18\xfa\x01 \x03(\x03R\asummary\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x12\x16\n" +
 	"\x06output\x18\x03 \x01(\fR\x06output\x12;\n" +
-	"\rstaged_output\x18\x04 \x01(\v2\x16.mobula.job.OutputFileR\fstagedOutputJ\x04\b\x01\x10\x02*\x80\x01\n" +
+	"\rstaged_output\x18\x04 \x01(\v2\x16.mobula.job.OutputFileR\fstagedOutputJ\x04\b\x01\x10\x02*\x92\x01\n" +
 	"\x05State\x12\x14\n" +
 	"\x10STATE_SUBMITTING\x10\x00\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x01\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x02\x12\x13\n" +
 	"\x0fSTATE_SUCCEEDED\x10\x03\x12\x10\n" +
 	"\fSTATE_FAILED\x10\x04\x12\x13\n" +
-	"\x0fSTATE_CANCELLED\x10\x05*\xcc\x01\n" +
+	"\x0fSTATE_CANCELLED\x10\x05\x12\x10\n" +
+	"\fSTATE_QUEUED\x10\x06*\xe8\x01\n" +
 	"\vOutcomeKind\x12\x1a\n" +
 	"\x16OUTCOME_KIND_DISCARDED\x10\x00\x12\x1a\n" +
 	"\x16OUTCOME_KIND_SUCCEEDED\x10\x01\x12\x17\n" +
@@ -3776,7 +4092,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x17OUTCOME_KIND_UNREADABLE\x10\x03\x12\x19\n" +
 	"\x15OUTCOME_KIND_DEFERRED\x10\x04\x12\x19\n" +
 	"\x15OUTCOME_KIND_REPLACED\x10\x05\x12\x19\n" +
-	"\x15OUTCOME_KIND_DECLINED\x10\x06B3Z1github.com/mobula-store/mobula/internal/job/jobpbb\x06proto3"
+	"\x15OUTCOME_KIND_DECLINED\x10\x06\x12\x1a\n" +
+	"\x16OUTCOME_KIND_TOO_LARGE\x102B3Z1github.com/mobula-store/mobula/internal/job/jobpbb\x06proto3"
 
 var (
 	file_internal_job_jobpb_job_proto_rawDescOnce sync.Once
@@ -3791,7 +4108,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -3801,95 +4118,103 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*ReadScope)(nil),               // 5: mobula.job.ReadScope
 	(*OutputQuota)(nil),             // 6: mobula.job.OutputQuota
 	(*Plan)(nil),                    // 7: mobula.job.Plan
-	(*AssetSummary)(nil),            // 8: mobula.job.AssetSummary
-	(*Progress)(nil),                // 9: mobula.job.Progress
-	(*StderrSummary)(nil),           // 10: mobula.job.StderrSummary
-	(*StderrLine)(nil),              // 11: mobula.job.StderrLine
-	(*Record)(nil),                  // 12: mobula.job.Record
-	(*InitResult)(nil),              // 13: mobula.job.InitResult
-	(*HostChange)(nil),              // 14: mobula.job.HostChange
-	(*Failure)(nil),                 // 15: mobula.job.Failure
-	(*Result)(nil),                  // 16: mobula.job.Result
-	(*OutputFile)(nil),              // 17: mobula.job.OutputFile
-	(*ReusedOutput)(nil),            // 18: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 19: mobula.job.Task
-	(*Assignment)(nil),              // 20: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 21: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 22: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 23: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 24: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 25: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 26: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 27: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 28: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 29: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 30: mobula.job.AssetResponse
-	(*LogsRequest)(nil),             // 31: mobula.job.LogsRequest
-	(*LogsResponse)(nil),            // 32: mobula.job.LogsResponse
-	(*TaskLog)(nil),                 // 33: mobula.job.TaskLog
-	(*PieceRequest)(nil),            // 34: mobula.job.PieceRequest
-	(*PieceResponse)(nil),           // 35: mobula.job.PieceResponse
-	nil,                             // 36: mobula.job.Record.RejectedAttemptsEntry
-	(*metadatapb.NamedKey)(nil),     // 37: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 38: mobula.cluster.Bucket
-	(*clusterpb.Image)(nil),         // 39: mobula.cluster.Image
-	(*blobpb.Blob)(nil),             // 40: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 41: mobula.metadata.PinnedObject
+	(*PhaseSettings)(nil),           // 8: mobula.job.PhaseSettings
+	(*AssetSummary)(nil),            // 9: mobula.job.AssetSummary
+	(*Progress)(nil),                // 10: mobula.job.Progress
+	(*StderrSummary)(nil),           // 11: mobula.job.StderrSummary
+	(*StderrLine)(nil),              // 12: mobula.job.StderrLine
+	(*Record)(nil),                  // 13: mobula.job.Record
+	(*InitResult)(nil),              // 14: mobula.job.InitResult
+	(*HostChange)(nil),              // 15: mobula.job.HostChange
+	(*Failure)(nil),                 // 16: mobula.job.Failure
+	(*FailureLog)(nil),              // 17: mobula.job.FailureLog
+	(*StreamExcerpt)(nil),           // 18: mobula.job.StreamExcerpt
+	(*Result)(nil),                  // 19: mobula.job.Result
+	(*OutputFile)(nil),              // 20: mobula.job.OutputFile
+	(*ReusedOutput)(nil),            // 21: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 22: mobula.job.Task
+	(*Assignment)(nil),              // 23: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 24: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 25: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 26: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 27: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 28: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 29: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 30: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 31: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 32: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 33: mobula.job.AssetResponse
+	(*LogsRequest)(nil),             // 34: mobula.job.LogsRequest
+	(*LogsResponse)(nil),            // 35: mobula.job.LogsResponse
+	(*TaskLog)(nil),                 // 36: mobula.job.TaskLog
+	(*PieceRequest)(nil),            // 37: mobula.job.PieceRequest
+	(*PieceResponse)(nil),           // 38: mobula.job.PieceResponse
+	nil,                             // 39: mobula.job.Record.RejectedAttemptsEntry
+	(*metadatapb.NamedKey)(nil),     // 40: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 41: mobula.cluster.Bucket
+	(*clusterpb.Image)(nil),         // 42: mobula.cluster.Image
+	(*blobpb.Blob)(nil),             // 43: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 44: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	37, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	38, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	38, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	40, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	41, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	41, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
-	8,  // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
-	38, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
-	38, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
-	38, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
-	39, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
-	10, // 12: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	11, // 13: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	7,  // 14: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 15: mobula.job.Record.state:type_name -> mobula.job.State
-	9,  // 16: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	36, // 17: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	13, // 18: mobula.job.Record.init:type_name -> mobula.job.InitResult
-	15, // 19: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
-	17, // 20: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
-	15, // 21: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	17, // 22: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	40, // 23: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	16, // 24: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	38, // 25: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	38, // 26: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	41, // 27: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	41, // 28: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	18, // 29: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	15, // 30: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 31: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	20, // 32: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 33: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	6,  // 34: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	13, // 35: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
-	1,  // 36: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	19, // 37: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	13, // 38: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	22, // 39: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 40: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	19, // 41: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	15, // 42: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 43: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	33, // 44: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	41, // 45: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	16, // 46: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	17, // 47: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	9,  // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
+	41, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
+	41, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
+	41, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
+	42, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
+	8,  // 12: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
+	3,  // 13: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
+	42, // 14: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
+	11, // 15: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	12, // 16: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	7,  // 17: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 18: mobula.job.Record.state:type_name -> mobula.job.State
+	10, // 19: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	39, // 20: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	14, // 21: mobula.job.Record.init:type_name -> mobula.job.InitResult
+	16, // 22: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
+	20, // 23: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
+	18, // 24: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
+	18, // 25: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
+	16, // 26: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	20, // 27: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	43, // 28: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	19, // 29: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	41, // 30: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	41, // 31: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	44, // 32: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	44, // 33: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	21, // 34: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	16, // 35: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	7,  // 36: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	23, // 37: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 38: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	6,  // 39: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	14, // 40: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 41: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	22, // 42: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	14, // 43: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	25, // 44: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 45: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	22, // 46: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	16, // 47: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 48: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	36, // 49: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	44, // 50: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	19, // 51: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	20, // 52: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -3903,7 +4228,7 @@ func file_internal_job_jobpb_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
