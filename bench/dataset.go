@@ -2,14 +2,12 @@ package bench
 
 import (
 	"bytes"
-	"compress/gzip"
 	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"runtime"
-	"sync"
 
 	"github.com/mobula-store/mobula/client"
 )
@@ -26,8 +24,7 @@ const (
 type Dataset struct {
 	Count            int
 	MinSize, MaxSize int
-	// Compressed makes every second input a gzip file.
-	Compressed bool
+	Encoding         Encoding
 }
 
 // inputSet generates a Dataset for one seed.
@@ -38,17 +35,13 @@ type inputSet struct {
 	matchCounts []int
 }
 
-var gzipWriters = sync.Pool{New: func() any {
-	writer, _ := gzip.NewWriterLevel(nil, gzip.BestSpeed) // The level is valid.
-	return writer
-}}
-
-func (s *inputSet) isCompressed(number int) bool { return s.Compressed && number%2 == 1 }
+// getFirstPieceID returns the ID from which an input's pieces are generated.
+func getFirstPieceID(number int) uint64 { return uint64(number) << 24 }
 
 // getKey returns keys that sort by number.
 func (s *inputSet) getKey(number int) string {
 	key := fmt.Sprintf("%s%04d/%07d.fastq", inputPrefix, number/1000, number)
-	if s.isCompressed(number) {
+	if s.Encoding.isCompressed(number) {
 		key += ".gz"
 	}
 	return key
@@ -56,15 +49,13 @@ func (s *inputSet) getKey(number int) string {
 
 // writeInput writes an input's stored bytes and records its expected result. With a nil output it only does the latter.
 func (s *inputSet) writeInput(number int, output io.Writer) error {
-	id := uint64(number) << 24
+	id := getFirstPieceID(number)
 	size := drawLogUniform(s.generator.newRandom(^id), s.MinSize, s.MaxSize)
-	var compressor *gzip.Writer
-	if s.isCompressed(number) {
+	var compressor io.WriteCloser
+	if s.Encoding.isCompressed(number) {
 		size *= gzipRatio
 		if output != nil {
-			compressor = gzipWriters.Get().(*gzip.Writer)
-			defer gzipWriters.Put(compressor)
-			compressor.Reset(output)
+			compressor = s.Encoding.newCompressor(number, output)
 			output = compressor
 		}
 	}
@@ -88,8 +79,10 @@ func (s *inputSet) writeInput(number int, output io.Writer) error {
 func (t *Target) storeInputs(ctx context.Context, dataset Dataset, skipUpload bool) (*inputSet, error) {
 	set := &inputSet{Dataset: dataset, generator: newGenerator(t.config.Seed), matchCounts: make([]int, dataset.Count)}
 	concurrency := setupConcurrency
-	if dataset.MaxSize > pieceSize {
+	if dataset.MaxSize > maxScanSize {
 		concurrency = 4
+	} else if dataset.MaxSize > pieceSize {
+		concurrency = runtime.NumCPU()
 	}
 	t.logStep("preparing %d inputs", dataset.Count)
 	return set, forEachIndex(ctx, dataset.Count, concurrency, func(ctx context.Context, number int) error {
@@ -100,7 +93,7 @@ func (t *Target) storeInputs(ctx context.Context, dataset Dataset, skipUpload bo
 			return set.writeInput(number, nil)
 		}
 		uploader := t.getClient(number / t.config.ClientCount)
-		if dataset.MaxSize > pieceSize {
+		if dataset.MaxSize > maxScanSize {
 			reader, writer := io.Pipe()
 			defer reader.Close()
 			go func() { writer.CloseWithError(set.writeInput(number, writer)) }()
@@ -137,7 +130,7 @@ func (s *inputSet) writeLocalFiles(ctx context.Context, directory string) error 
 }
 
 func (s *inputSet) sumMatches() (total int) {
-	for _, count := range s.matchCounts {
+	for _, count := range s.matchCounts[:s.Count] {
 		total += count
 	}
 	return total

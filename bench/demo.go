@@ -15,7 +15,7 @@ const demoReduceCommand = "sum=0; while read -r count; do ((sum += count)); done
 
 // RunDemo stores sample sequencing data, counts the reads that contain Motif, and prints the verified result.
 func (t *Target) RunDemo(ctx context.Context, inputCount int, output io.Writer) error {
-	inputs, err := t.storeInputs(ctx, Dataset{Count: inputCount, MinSize: baseSize, MaxSize: 64 << 10, Compressed: true}, false)
+	inputs, err := t.storeInputs(ctx, Dataset{Count: inputCount, MinSize: baseSize, MaxSize: 64 << 10, Encoding: TextAndGzip}, false)
 	if err != nil {
 		return err
 	}

@@ -26,8 +26,11 @@ const (
 // JobOptions configure a job workload.
 type JobOptions struct {
 	Dataset
-	// Command must print, for each input, the number of its lines that contain Motif.
+	// Command must behave as Kind says.
 	Command string
+	Kind    TaskKind
+	// Image is the job's. If Prefix is set, that directory is added to Image, and its bin is also first on the PATH of xargs.
+	Image, Prefix string
 	// OutputSize, unless zero, makes a further program pad each output to this many bytes.
 	OutputSize int
 	Reduce     bool
@@ -41,6 +44,21 @@ type JobOptions struct {
 	WriteRate float64
 	// XargsParallelism holds values of -P at which the same command is timed over local files.
 	XargsParallelism []int
+	// XargsInputCount, unless zero, limits the inputs for which xargs starts a process each.
+	XargsInputCount int
+}
+
+// jobRun names the figures and the writes of one timed job.
+type jobRun struct {
+	report          *Report
+	writeRate       float64
+	prefix, putName string
+}
+
+// addPrefix names a further job of the same run.
+func (r jobRun) addPrefix(prefix string) jobRun {
+	r.prefix, r.putName = r.prefix+prefix, prefix+r.putName
+	return r
 }
 
 // RunJob stores a data set and times jobs over it, from the call of submit to the return of wait.
@@ -49,53 +67,60 @@ func (t *Target) RunJob(ctx context.Context, options JobOptions) (*Report, error
 	if err != nil {
 		return nil, err
 	}
+	spec, err := t.prepareJobSpec(ctx, options)
+	if err != nil {
+		return nil, err
+	}
 	report := t.newReport("job")
-	spec := t.newJobSpec(options.Command, client.FormatURL(t.bucket, inputPrefix))
-	if options.OutputSize > 0 {
-		spec.Phases[0].Command += fmt.Sprintf(` | awk '{for (s = " "; length(s) < %d;) s = s s; print $0 substr(s, 1, %d - length($0))}'`, options.OutputSize, options.OutputSize-1)
-	}
-	if options.Reduce && options.ReducerCount > 1 {
-		spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: ReduceCommand, ReducerCount: options.ReducerCount})
-	}
-	if options.Reduce {
-		spec.Phases = append(spec.Phases, api.Phase{Type: api.Reduce, Command: ReduceCommand})
-	}
-	for run := 1; run <= options.RunCount; run++ {
-		getName := func(name string) string { return fmt.Sprintf("run_%d_%s", run, name) }
-		putName := "put"
+	for number := 1; number <= options.RunCount; number++ {
+		run := jobRun{report: report, writeRate: options.WriteRate, prefix: fmt.Sprintf("run_%d_", number), putName: "put"}
 		if options.RunCount > 1 {
-			putName = getName(putName)
+			run.putName = run.prefix + run.putName
 		}
-		status, err := t.timeJobBesideWrites(ctx, spec, options.WriteRate, report, getName(""), putName)
-		if err != nil {
+		stdoutRun := run
+		if options.Kind == HeadInFile {
+			if err := t.timeNamedFiles(ctx, spec, inputs, run); err != nil {
+				return nil, err
+			}
+			stdoutRun = run.addPrefix("stdout_")
+		}
+		if err := t.timeAndVerifyJob(ctx, spec, inputs, options, stdoutRun); err != nil {
 			return nil, err
 		}
 		if options.RunCount > 1 {
-			report.addUnprefixedOperations(getName(""))
-		}
-		if t.isFollower() {
-			continue
-		}
-		t.logStep("job %s took %.3f s", status.ID, report.Figures[getName("job_seconds")])
-		report.Figures[getName("retry_count")] = float64(status.RetryCount)
-		report.Figures[getName("remote_input_count")] = float64(status.RemoteInputCount)
-		start := time.Now()
-		if err := t.verifyOutputs(ctx, status, inputs.formatExpectedOutput(inputs.Count, options.Reduce, options.OutputSize)); err != nil {
-			return nil, err
-		}
-		report.Figures[getName("cat_seconds")], start = time.Since(start).Seconds(), time.Now()
-		if err := t.verifyResults(ctx, status, inputs); err != nil {
-			return nil, err
-		}
-		report.Figures[getName("results_seconds")] = time.Since(start).Seconds()
-		if err := t.verifyListing(ctx, status, inputs.Count, options.Reduce); err != nil {
-			return nil, err
+			report.addUnprefixedOperations(run.prefix)
 		}
 	}
 	if err := t.timeXargs(ctx, inputs, options, report); err != nil {
 		return nil, err
 	}
 	return report.computeSummaries()
+}
+
+func (t *Target) timeAndVerifyJob(ctx context.Context, spec *api.JobSpec, inputs *inputSet, options JobOptions, run jobRun) error {
+	status, err := t.timeJobBesideWrites(ctx, spec, run)
+	if err != nil || t.isFollower() {
+		return err
+	}
+	var expected []byte
+	if options.Kind == HeadInFile {
+		expected = inputs.formatExpectedHeads()
+	} else {
+		expected = inputs.formatExpectedOutput(inputs.Count, options.Reduce, options.OutputSize)
+	}
+	figures, start := run.report.Figures, time.Now()
+	if err := t.verifyOutputs(ctx, status, expected); err != nil {
+		return err
+	}
+	figures[run.prefix+"cat_seconds"], start = time.Since(start).Seconds(), time.Now()
+	if err := t.verifyResults(ctx, status, inputs); err != nil {
+		return err
+	}
+	figures[run.prefix+"results_seconds"] = time.Since(start).Seconds()
+	if options.Reduce {
+		return t.verifyObjectCount(ctx, status.Output, 1)
+	}
+	return t.verifyObjectCount(ctx, status.Output, inputs.Count)
 }
 
 func (t *Target) newJobSpec(command string, inputs ...string) *api.JobSpec {
@@ -122,8 +147,8 @@ func waitForSuccess(ctx context.Context, submitter *client.Client, id string, op
 }
 
 // timeJobBesideWrites returns no status on a follower, which only writes until the job has ended.
-func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, writeRate float64, report *Report, prefix, putName string) (*api.JobStatus, error) {
-	warmup := writeWarmup
+func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, run jobRun) (*api.JobStatus, error) {
+	report, writeRate, prefix, warmup := run.report, run.writeRate, run.prefix, writeWarmup
 	if writeRate == 0 {
 		warmup = 0
 	}
@@ -136,7 +161,7 @@ func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, wri
 	} else {
 		mix := t.newWriteMix(WriteOptions{Load: Load{Rate: writeRate, Warmup: writeWarmup, Duration: 24 * time.Hour}})
 		go func() {
-			err := mix.runLoad(ctx, stop, report, putName)
+			err := mix.runLoad(ctx, stop, report, run.putName)
 			if err == nil {
 				err = mix.verifyKeys(ctx)
 			}
@@ -179,8 +204,15 @@ func (t *Target) timeJob(ctx context.Context, spec *api.JobSpec, figures map[str
 		}}
 	}
 	status, err := waitForSuccess(ctx, t.getClient(0), id, options)
-	figures[prefix+"job_seconds"] = time.Since(start).Seconds()
-	return status, err
+	if err != nil {
+		return nil, err
+	}
+	seconds := time.Since(start).Seconds()
+	t.logStep("job %s took %.3f s", id, seconds)
+	figures[prefix+"job_seconds"], figures[prefix+"inputs_per_second"] = seconds, float64(status.InputCount)/seconds
+	figures[prefix+"retry_count"] = float64(status.RetryCount)
+	figures[prefix+"remote_input_count"] = float64(status.RemoteInputCount)
+	return status, nil
 }
 
 // formatExpectedOutput returns what "job cat" prints for a job over the first count inputs.
@@ -195,8 +227,8 @@ func (s *inputSet) formatExpectedOutput(count int, reduced bool, outputSize int)
 }
 
 func (t *Target) verifyOutputs(ctx context.Context, status *api.JobStatus, expected []byte) error {
-	var output bytes.Buffer
-	if err := t.getClient(1).WriteJobOutputs(ctx, status.ID, &output); err != nil {
+	output := bytes.NewBuffer(make([]byte, 0, len(expected)))
+	if err := t.getClient(1).WriteJobOutputs(ctx, status.ID, output); err != nil {
 		return err
 	}
 	if !bytes.Equal(output.Bytes(), expected) {
@@ -223,13 +255,10 @@ func (t *Target) verifyResults(ctx context.Context, status *api.JobStatus, input
 	return err
 }
 
-func (t *Target) verifyListing(ctx context.Context, status *api.JobStatus, expected int, reduced bool) error {
-	bucket, prefix, err := client.ParseURL(status.Output)
+func (t *Target) verifyObjectCount(ctx context.Context, url string, expected int) error {
+	bucket, prefix, err := client.ParseURL(url)
 	if err != nil {
 		return err
-	}
-	if reduced {
-		expected = 1
 	}
 	count := 0
 	for _, err := range t.getClient(0).ListObjects(ctx, bucket, client.ListOptions{Prefix: prefix}) {
@@ -239,7 +268,7 @@ func (t *Target) verifyListing(ctx context.Context, status *api.JobStatus, expec
 		count++
 	}
 	if count != expected {
-		return fmt.Errorf("%s lists %d objects, expected %d", status.Output, count, expected)
+		return fmt.Errorf("%s lists %d objects, expected %d", url, count, expected)
 	}
 	return nil
 }

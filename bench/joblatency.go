@@ -24,7 +24,7 @@ type JobLatencyOptions struct {
 
 // RunJobLatency times small jobs, one after another, from each site in turn.
 func (t *Target) RunJobLatency(ctx context.Context, options JobLatencyOptions) (*Report, error) {
-	inputs, err := t.storeInputs(ctx, Dataset{Count: options.InputCount, MinSize: baseSize, MaxSize: 64 << 10, Compressed: true}, false)
+	inputs, err := t.storeInputs(ctx, Dataset{Count: options.InputCount, MinSize: baseSize, MaxSize: 64 << 10, Encoding: TextAndGzip}, false)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,11 +19,16 @@ import (
 	"github.com/mobula-store/mobula/client"
 )
 
-// downloadConcurrency is the number of large inputs that are downloaded at once, each in parallel parts.
-const downloadConcurrency = 4
+const (
+	// downloadConcurrency is the number of large inputs that are downloaded at once, each in parallel parts.
+	downloadConcurrency = 4
+	// maxArgumentBytes lets xargs give a looping process its whole share, and is below the kernel's usual 2 MiB.
+	maxArgumentBytes = 1 << 20
+)
 
 // timeXargs times the map command under xargs and bash over cached local files, without a sandbox or durable outputs.
 // Large inputs are downloaded, which it also times, and then read once more from the disk.
+// A worker's script is also timed as one process for each core that loops over its share of the files.
 func (t *Target) timeXargs(ctx context.Context, inputs *inputSet, options JobOptions, report *Report) error {
 	if len(options.XargsParallelism) == 0 {
 		return nil
@@ -33,6 +39,11 @@ func (t *Target) timeXargs(ctx context.Context, inputs *inputSet, options JobOpt
 	}
 	defer os.RemoveAll(directory)
 	t.logStep("writing local files")
+	sample := *inputs
+	sample.Count = min(inputs.Count, cmp.Or(options.XargsInputCount, inputs.Count))
+	if options.Kind != CountInWorker {
+		inputs = &sample
+	}
 	isLarge, start := inputs.MaxSize > pieceSize, time.Now()
 	if isLarge {
 		err = t.downloadInputs(ctx, inputs, directory)
@@ -40,23 +51,30 @@ func (t *Target) timeXargs(ctx context.Context, inputs *inputSet, options JobOpt
 	} else {
 		err = inputs.writeLocalFiles(ctx, directory)
 	}
-	if err != nil {
+	if err := errors.Join(err, os.WriteFile(filepath.Join(directory, workerScriptName), workerScript, 0o644)); err != nil {
 		return err
 	}
 	syscall.Sync() // Writeback would slow the first run.
-	timeRun := func(name string, parallelism int) error {
-		elapsed, err := runXargs(ctx, inputs, directory, options.Command, parallelism)
-		t.logStep("%s -P%d took %.3f s", name, parallelism, elapsed.Seconds())
-		report.Figures[fmt.Sprintf("%s_p%d_seconds", name, parallelism)] = elapsed.Seconds()
-		return err
-	}
 	for _, parallelism := range options.XargsParallelism {
-		if isLarge {
-			if err := errors.Join(inputs.evictLocalFiles(directory), timeRun("uncached_xargs", parallelism)); err != nil {
+		timeRun := func(name string, inputs *inputSet, filesPerProcess int) error {
+			arguments := []string{"-n" + strconv.Itoa(filesPerProcess), "-P" + strconv.Itoa(parallelism)}
+			elapsed, err := runXargs(ctx, inputs, directory, arguments, options)
+			if err != nil {
 				return err
 			}
+			name = fmt.Sprintf("%s_p%d", name, parallelism)
+			t.logStep("%s took %.3f s for %d inputs", name, elapsed.Seconds(), inputs.Count)
+			report.Figures[name+"_seconds"] = elapsed.Seconds()
+			report.Figures[name+"_inputs_per_second"] = float64(inputs.Count) / elapsed.Seconds()
+			return nil
 		}
-		if err := timeRun("xargs", parallelism); err != nil {
+		if isLarge {
+			err = errors.Join(inputs.evictLocalFiles(directory), timeRun("uncached_xargs", &sample, 1))
+		}
+		if options.Kind == CountInWorker {
+			err = errors.Join(err, timeRun("loop", inputs, (inputs.Count+parallelism-1)/parallelism))
+		}
+		if err := errors.Join(err, timeRun("xargs", &sample, 1)); err != nil {
 			return err
 		}
 	}
@@ -92,14 +110,28 @@ func (s *inputSet) evictLocalFiles(directory string) error {
 	return nil
 }
 
-func runXargs(ctx context.Context, inputs *inputSet, directory, mapCommand string, parallelism int) (time.Duration, error) {
+func runXargs(ctx context.Context, inputs *inputSet, directory string, arguments []string, options JobOptions) (time.Duration, error) {
 	var paths []byte
 	for number := range inputs.Count {
 		paths = fmt.Appendln(paths, inputs.getKey(number))
 	}
 	// grep exits 1 without a match; the sum below detects real failures.
-	command := exec.CommandContext(ctx, "xargs", "-n1", "-P"+strconv.Itoa(parallelism), "bash", "-c", `exec <"$0"; `+mapCommand+"; true")
-	command.Dir, command.Stdin, command.Env = directory, bytes.NewReader(paths), []string{"LC_ALL=C", "PATH=/usr/local/bin:/usr/bin:/bin"}
+	script := `exec <"$1"; ` + options.Command + "; true"
+	if options.Kind == CountInWorker {
+		script = "exec " + options.Command + ` "$@"`
+	}
+	searchPath := "/usr/local/bin:/usr/bin:/bin"
+	if options.Prefix != "" {
+		prefix, err := filepath.Abs(options.Prefix)
+		if err != nil {
+			return 0, err
+		}
+		searchPath = prefix + "/bin:" + searchPath
+	}
+	arguments = append(arguments, "-s"+strconv.Itoa(maxArgumentBytes), "bash", "-c", script, "bash")
+	command := exec.CommandContext(ctx, "xargs", arguments...)
+	command.Dir, command.Stdin = directory, bytes.NewReader(paths)
+	command.Env = []string{"LC_ALL=C", "OMP_NUM_THREADS=1", "PATH=" + searchPath}
 	start := time.Now()
 	output, err := command.Output()
 	elapsed := time.Since(start)

@@ -18,13 +18,12 @@ func newBenchCommand() *cobra.Command {
 	command := newGroupCommand("bench", "Run verified workloads against a temporary local cluster, or the one of --dir or --site",
 		newBenchWriteCommand(), newBenchReadCommand(), newBenchOperationsCommand(), newBenchTransferCommand(), newBenchJobLatencyCommand(),
 		newBenchLongTasksCommand(), newBenchBusyNodeCommand(), newBenchMergeCommand(),
-		newBenchJobCommand("job", "Time the small-input job beside the write mix", bench.JobOptions{
-			Dataset: bench.Dataset{Count: 200_000, MinSize: 4 << 10, MaxSize: 64 << 10, Compressed: true}, Command: bench.MapCommand, WriteRate: 1500,
-		}),
-		newBenchJobCommand("large-job", "Time the large-input job", bench.JobOptions{
+		newBenchMainJobCommand(),
+		newBenchJobCommand("large-job", "Time the large-input job", &bench.JobOptions{
 			Dataset: bench.Dataset{Count: 16, MinSize: 64 << 20, MaxSize: 1 << 30}, Command: "grep -c " + bench.Motif,
 		}))
 	command.Example = `  mobula bench job --xargs $(nproc)
+  mobula bench job --command python --prefix ~/miniforge3/envs/numpy --xargs $(nproc)
   mobula bench job --write-rate 7500 --site east=http://gateway-1:9000,http://gateway-2:9000 \
     --seed 7 --group first --client-count 2 --client-index 0`
 	return command
@@ -100,28 +99,6 @@ func newBenchTransferCommand() *cobra.Command {
 		return target.RunTransfer(ctx, int64(size))
 	})
 	command.Flags().Uint64Var(&size, "size", 2<<30, "bytes in the object")
-	return command
-}
-
-func newBenchJobCommand(name, summary string, options bench.JobOptions) *cobra.Command {
-	command := newWorkloadCommand(name, summary, func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
-		if options.Count < 1 || options.MinSize < 1 || options.MaxSize < options.MinSize || options.WriteRate < 0 {
-			return nil, usageErrorf("--inputs and --min-size must be positive, --max-size at least --min-size, and --write-rate at least 0")
-		}
-		return target.RunJob(ctx, options)
-	})
-	flags := command.Flags()
-	flags.IntVar(&options.Count, "inputs", options.Count, "number of inputs")
-	flags.IntVar(&options.MinSize, "min-size", options.MinSize, "smallest input in bytes")
-	flags.IntVar(&options.MaxSize, "max-size", options.MaxSize, "largest input in bytes")
-	flags.StringVar(&options.Command, "map", options.Command, "a command that counts the lines with "+bench.Motif)
-	flags.BoolVar(&options.Reduce, "reduce", false, "sum the counts in a reduce phase")
-	flags.IntVar(&options.ReducerCount, "reducers", 1, "with --reduce, first sum in this many reducers")
-	flags.IntVar(&options.OutputSize, "output-size", 0, "pad each map output to this many bytes")
-	flags.IntVar(&options.RunCount, "runs", 1, "timed jobs; 0 only stores this machine's share of the inputs")
-	flags.BoolVar(&options.SkipUpload, "skip-upload", false, "use the inputs that runs with the same --seed have stored")
-	flags.Float64Var(&options.WriteRate, "write-rate", options.WriteRate, "writes per second beside the job")
-	flags.IntSliceVar(&options.XargsParallelism, "xargs", nil, "also time xargs over local files with these values of -P")
 	return command
 }
 

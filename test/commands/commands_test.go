@@ -34,6 +34,9 @@ func TestBenchmarksVerifyTheirAnswers(t *testing.T) {
 	for _, arguments := range []string{
 		"job --inputs 500 --write-rate 50 --xargs 4",
 		"job --inputs 500 --write-rate 0 --reduce",
+		"job --inputs 50 --write-rate 0 --command bash --xargs 4 --xargs-inputs 20",
+		"job --inputs 50 --write-rate 0 --command files",
+		"job --inputs 2 --write-rate 0 --command scan --max-size 2000000 --xargs 2",
 		"large-job --inputs 3 --min-size 2000000 --max-size 40000000",
 		"job-latency --runs 2",
 		"long-tasks --users 3 --tasks 4 --duration 1s",
