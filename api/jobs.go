@@ -25,6 +25,10 @@ type Phase struct {
 	Command string    `json:"command"`
 	// ReducerCount is the task count of a reduce phase. Zero means 1.
 	ReducerCount int `json:"reducer_count,omitempty"`
+	// GroupBy runs a reduce or reduce-files phase once for each value of this variable, and GroupByKey once for each
+	// value of this regular expression's first capture in the input's key.
+	GroupBy    string `json:"group_by,omitempty"`
+	GroupByKey string `json:"group_by_key,omitempty"`
 	// The nonzero Limits, and Image unless it is empty, replace the job's in this phase.
 	Limits Limits `json:"limits,omitzero"`
 	Image  string `json:"image,omitempty"`
@@ -72,6 +76,13 @@ type JobSpec struct {
 	Inputs []string `json:"inputs,omitempty"`
 	// LiteralInputs are object URLs in which no character is special.
 	LiteralInputs []string `json:"literal_inputs,omitempty"`
+	// Tasks replaces Inputs and LiteralInputs with the text of a CSV or TSV table. Each row is a task, and each column
+	// of the header a variable. A cell that starts with "s3://" is pinned, and its variable is a path.
+	Tasks string `json:"tasks,omitempty"`
+	// Each multiplies the inputs or rows. The last element varies fastest.
+	Each []Each `json:"each,omitempty"`
+	// KeepPaths presents the inputs of a reduce-files phase under their keys below their pattern's literal directory.
+	KeepPaths bool `json:"keep_paths,omitempty"`
 	// Output is s3://BUCKET/PREFIX/. The default is a bucket of the user's own.
 	Output       string   `json:"output,omitempty"`
 	OutputSuffix string   `json:"output_suffix,omitempty"`
@@ -188,6 +199,8 @@ type JobStatus struct {
 	// EndedReducerCount counts the tasks of all reduce phases that have a result. While the job runs, FailedReducerCount covers the current phase only.
 	EndedReducerCount  int64 `json:"ended_reducer_count,omitempty"`
 	FailedReducerCount int64 `json:"failed_reducer_count,omitempty"`
+	// GroupCount counts the groups of the phases that have begun.
+	GroupCount int64 `json:"group_count,omitempty"`
 	// CPUSeconds is the CPU time of the commands that have ended, in all attempts.
 	CPUSeconds float64 `json:"cpu_seconds,omitempty"`
 	// Inputs are the first inputs as they were submitted, and OmittedInputCount counts the others.
@@ -264,6 +277,13 @@ type TaskError struct {
 
 // TaskResult is the outcome of one input, or of one reduce task if Phase and Reducer are set.
 type TaskResult struct {
+	// Task is "task-" and the task's number in a job with Tasks or Each. A row of a table has no Input.
+	Task string `json:"task,omitempty"`
+	// Variables are the cells and values as written. A group has those that all of its tasks share.
+	Variables map[string]string `json:"variables,omitempty"`
+	// Group is $MOBULA_GROUP, in a phase with groups.
+	Group *string `json:"group,omitempty"`
+
 	Input     string `json:"input,omitempty"`
 	InputETag string `json:"input_etag,omitempty"`
 	Phase     *int   `json:"phase,omitempty"`
@@ -298,6 +318,7 @@ type JobLogs struct {
 
 // TaskLog is the stderr of one running attempt from Offset on. Its task is named as in TaskResult.
 type TaskLog struct {
+	Task    string `json:"task,omitempty"`
 	Input   string `json:"input,omitempty"`
 	Phase   *int   `json:"phase,omitempty"`
 	Reducer *int   `json:"reducer,omitempty"`

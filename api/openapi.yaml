@@ -904,6 +904,9 @@ components:
         phases: {type: array, items: {$ref: "#/components/schemas/Phase"}}
         inputs: {type: array, items: {type: string}, description: 'Object URLs, prefixes that end in "/", or globs.'}
         literal_inputs: {type: array, items: {type: string}, description: Object URLs in which no character is special.}
+        tasks: {type: string, description: "In place of inputs, the text of a CSV or TSV table. Each row is a task, and each column of the header a variable. A cell that starts with s3:// is pinned, and its variable is a path."}
+        each: {type: array, items: {$ref: "#/components/schemas/Each"}, description: The last varies fastest.}
+        keep_paths: {type: boolean, description: "Present the inputs of a reduce-files phase under their keys below their pattern's literal directory."}
         output: {type: string, description: "s3://BUCKET/PREFIX/. The default is the user's own bucket."}
         output_suffix: {type: string}
         assets: {type: array, items: {$ref: "#/components/schemas/Asset"}}
@@ -933,8 +936,17 @@ components:
         type: {type: string, enum: [map, worker, reduce, reduce-files]}
         command: {type: string}
         reducer_count: {type: integer, default: 1}
+        group_by: {type: string, description: Run the reduce phase once for each value of this variable.}
+        group_by_key: {type: string, description: "Run the reduce phase once for each value of this regular expression's first capture in the input's key."}
         limits: {$ref: "#/components/schemas/Limits"}
         image: {type: string, description: "This and the given limits replace the job's in this phase."}
+    Each:
+      type: object
+      description: One task for each input or row and each value, which is only text.
+      required: [name, values]
+      properties:
+        name: {type: string}
+        values: {type: array, items: {type: string}}
     Asset:
       type: object
       required: [url]
@@ -1054,6 +1066,7 @@ components:
         omitted_input_count: {type: integer, description: The submitted inputs beyond those.}
         ended_reducer_count: {type: integer, description: The tasks of all reduce phases that have a result.}
         failed_reducer_count: {type: integer, description: Those that failed; of the current phase only while the job runs.}
+        group_count: {type: integer, description: The groups of the phases that have begun.}
         input_count: {type: integer}
         succeeded_count: {type: integer}
         failed_count: {type: integer}
@@ -1101,6 +1114,9 @@ components:
       type: object
       description: The outcome of one input, or of one reduce task if phase and reducer are set.
       properties:
+        task: {type: string, description: 'With tasks or each, "task-" and the number of the task.'}
+        variables: {type: object, additionalProperties: {type: string}, description: The cells and values as written. A group has those that all of its tasks share.}
+        group: {type: string, description: The value of $MOBULA_GROUP.}
         input: {type: string}
         input_etag: {type: string}
         phase: {type: integer}
@@ -1127,6 +1143,7 @@ components:
       type: object
       description: The stderr of one running attempt or piece, from offset on.
       properties:
+        task: {type: string}
         input: {type: string}
         phase: {type: integer}
         reducer: {type: integer}

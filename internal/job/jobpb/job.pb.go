@@ -172,6 +172,9 @@ type Stage struct {
 	Commands     []string `protobuf:"bytes,3,rep,name=commands,proto3" json:"commands,omitempty"`
 	// The reducer sees the files of the previous stage, or the inputs.
 	ReadsFiles bool `protobuf:"varint,4,opt,name=reads_files,json=readsFiles,proto3" json:"reads_files,omitempty"`
+	// With one of these, the stage has a task for each group, and reducer_count is 1.
+	GroupVariable   string `protobuf:"bytes,490,opt,name=group_variable,json=groupVariable,proto3" json:"group_variable,omitempty"`
+	GroupKeyPattern string `protobuf:"bytes,491,opt,name=group_key_pattern,json=groupKeyPattern,proto3" json:"group_key_pattern,omitempty"`
 	// The elements of commands that are workers.
 	WorkerIndexes []uint32 `protobuf:"varint,53,rep,packed,name=worker_indexes,json=workerIndexes,proto3" json:"worker_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -234,6 +237,20 @@ func (x *Stage) GetReadsFiles() bool {
 		return x.ReadsFiles
 	}
 	return false
+}
+
+func (x *Stage) GetGroupVariable() string {
+	if x != nil {
+		return x.GroupVariable
+	}
+	return ""
+}
+
+func (x *Stage) GetGroupKeyPattern() string {
+	if x != nil {
+		return x.GroupKeyPattern
+	}
+	return ""
 }
 
 func (x *Stage) GetWorkerIndexes() []uint32 {
@@ -546,7 +563,12 @@ type Plan struct {
 	StagingBucket *clusterpb.Bucket `protobuf:"bytes,63,opt,name=staging_bucket,json=stagingBucket,proto3" json:"staging_bucket,omitempty"`
 	// The first is the job's. Each is pinned in the snapshot, and its bucket is among buckets. None means the host.
 	Images []*clusterpb.Image `protobuf:"bytes,110,rep,name=images,proto3" json:"images,omitempty"`
-	Name   string             `protobuf:"bytes,500,opt,name=name,proto3" json:"name,omitempty"`
+	// Set with --tasks or --each. The object is pinned in the snapshot, and its bucket is among buckets.
+	Table      *TableLocation `protobuf:"bytes,490,opt,name=table,proto3" json:"table,omitempty"`
+	KeepsPaths bool           `protobuf:"varint,491,opt,name=keeps_paths,json=keepsPaths,proto3" json:"keeps_paths,omitempty"`
+	// With keeps_paths, sorted by position.
+	PathRoots []*PathRoot `protobuf:"bytes,492,rep,name=path_roots,json=pathRoots,proto3" json:"path_roots,omitempty"`
+	Name      string      `protobuf:"bytes,500,opt,name=name,proto3" json:"name,omitempty"`
 	// Zero means no limit.
 	MaxTaskCount uint32 `protobuf:"varint,501,opt,name=max_task_count,json=maxTaskCount,proto3" json:"max_task_count,omitempty"`
 	// A task that exceeds its memory limit runs again with twice as much, up to this.
@@ -848,6 +870,27 @@ func (x *Plan) GetImages() []*clusterpb.Image {
 	return nil
 }
 
+func (x *Plan) GetTable() *TableLocation {
+	if x != nil {
+		return x.Table
+	}
+	return nil
+}
+
+func (x *Plan) GetKeepsPaths() bool {
+	if x != nil {
+		return x.KeepsPaths
+	}
+	return false
+}
+
+func (x *Plan) GetPathRoots() []*PathRoot {
+	if x != nil {
+		return x.PathRoots
+	}
+	return nil
+}
+
 func (x *Plan) GetName() string {
 	if x != nil {
 		return x.Name
@@ -937,6 +980,128 @@ func (x *PhaseSettings) GetImage() *clusterpb.Image {
 	return nil
 }
 
+// TableLocation names the hidden object that has a job's rows and values. See package table.
+type TableLocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	HeaderSize    int64                  `protobuf:"varint,3,opt,name=header_size,json=headerSize,proto3" json:"header_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TableLocation) Reset() {
+	*x = TableLocation{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TableLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TableLocation) ProtoMessage() {}
+
+func (x *TableLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TableLocation.ProtoReflect.Descriptor instead.
+func (*TableLocation) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *TableLocation) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *TableLocation) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *TableLocation) GetHeaderSize() int64 {
+	if x != nil {
+		return x.HeaderSize
+	}
+	return 0
+}
+
+// PathRoot gives the literal directory of the argument that has the positions from first_position up to end_position.
+type PathRoot struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstPosition uint32                 `protobuf:"varint,1,opt,name=first_position,json=firstPosition,proto3" json:"first_position,omitempty"`
+	EndPosition   uint32                 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	DirectorySize uint32                 `protobuf:"varint,3,opt,name=directory_size,json=directorySize,proto3" json:"directory_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PathRoot) Reset() {
+	*x = PathRoot{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PathRoot) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PathRoot) ProtoMessage() {}
+
+func (x *PathRoot) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PathRoot.ProtoReflect.Descriptor instead.
+func (*PathRoot) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PathRoot) GetFirstPosition() uint32 {
+	if x != nil {
+		return x.FirstPosition
+	}
+	return 0
+}
+
+func (x *PathRoot) GetEndPosition() uint32 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *PathRoot) GetDirectorySize() uint32 {
+	if x != nil {
+		return x.DirectorySize
+	}
+	return 0
+}
+
 // AssetSummary describes an object or a directory that the user named as an asset.
 type AssetSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -952,7 +1117,7 @@ type AssetSummary struct {
 
 func (x *AssetSummary) Reset() {
 	*x = AssetSummary{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1129,7 @@ func (x *AssetSummary) String() string {
 func (*AssetSummary) ProtoMessage() {}
 
 func (x *AssetSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1142,7 @@ func (x *AssetSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetSummary.ProtoReflect.Descriptor instead.
 func (*AssetSummary) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AssetSummary) GetUrl() string {
@@ -1028,6 +1193,8 @@ type Progress struct {
 	EndedReducerCount  int64 `protobuf:"varint,60,opt,name=ended_reducer_count,json=endedReducerCount,proto3" json:"ended_reducer_count,omitempty"`
 	FailedReducerCount int64 `protobuf:"varint,61,opt,name=failed_reducer_count,json=failedReducerCount,proto3" json:"failed_reducer_count,omitempty"`
 	CpuUs              int64 `protobuf:"varint,62,opt,name=cpu_us,json=cpuUs,proto3" json:"cpu_us,omitempty"`
+	// The task count of each stage with groups that has begun.
+	GroupCounts map[uint32]int64 `protobuf:"bytes,490,rep,name=group_counts,json=groupCounts,proto3" json:"group_counts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The job has, or had, inputs that input_count leaves out.
 	IsInputCountPartial bool `protobuf:"varint,500,opt,name=is_input_count_partial,json=isInputCountPartial,proto3" json:"is_input_count_partial,omitempty"`
 	unknownFields       protoimpl.UnknownFields
@@ -1036,7 +1203,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1215,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1228,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Progress) GetInputCount() int64 {
@@ -1162,6 +1329,13 @@ func (x *Progress) GetCpuUs() int64 {
 	return 0
 }
 
+func (x *Progress) GetGroupCounts() map[uint32]int64 {
+	if x != nil {
+		return x.GroupCounts
+	}
+	return nil
+}
+
 func (x *Progress) GetIsInputCountPartial() bool {
 	if x != nil {
 		return x.IsInputCountPartial
@@ -1183,7 +1357,7 @@ type StderrSummary struct {
 
 func (x *StderrSummary) Reset() {
 	*x = StderrSummary{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1195,7 +1369,7 @@ func (x *StderrSummary) String() string {
 func (*StderrSummary) ProtoMessage() {}
 
 func (x *StderrSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1208,7 +1382,7 @@ func (x *StderrSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StderrSummary.ProtoReflect.Descriptor instead.
 func (*StderrSummary) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StderrSummary) GetTaskCount() int64 {
@@ -1242,7 +1416,7 @@ type StderrLine struct {
 
 func (x *StderrLine) Reset() {
 	*x = StderrLine{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1254,7 +1428,7 @@ func (x *StderrLine) String() string {
 func (*StderrLine) ProtoMessage() {}
 
 func (x *StderrLine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1267,7 +1441,7 @@ func (x *StderrLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StderrLine.ProtoReflect.Descriptor instead.
 func (*StderrLine) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StderrLine) GetText() string {
@@ -1337,7 +1511,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1523,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1536,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -1577,7 +1751,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1763,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1776,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InitResult) GetFailure() *Failure {
@@ -1643,7 +1817,7 @@ type HostChange struct {
 
 func (x *HostChange) Reset() {
 	*x = HostChange{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1655,7 +1829,7 @@ func (x *HostChange) String() string {
 func (*HostChange) ProtoMessage() {}
 
 func (x *HostChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1668,7 +1842,7 @@ func (x *HostChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostChange.ProtoReflect.Descriptor instead.
 func (*HostChange) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostChange) GetUnixMs() int64 {
@@ -1697,7 +1871,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1883,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1896,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Failure) GetCode() string {
@@ -1792,7 +1966,7 @@ type FailureLog struct {
 
 func (x *FailureLog) Reset() {
 	*x = FailureLog{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +1978,7 @@ func (x *FailureLog) String() string {
 func (*FailureLog) ProtoMessage() {}
 
 func (x *FailureLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +1991,7 @@ func (x *FailureLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureLog.ProtoReflect.Descriptor instead.
 func (*FailureLog) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FailureLog) GetStderr() *StreamExcerpt {
@@ -1846,7 +2020,7 @@ type StreamExcerpt struct {
 
 func (x *StreamExcerpt) Reset() {
 	*x = StreamExcerpt{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2032,7 @@ func (x *StreamExcerpt) String() string {
 func (*StreamExcerpt) ProtoMessage() {}
 
 func (x *StreamExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2045,7 @@ func (x *StreamExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamExcerpt.ProtoReflect.Descriptor instead.
 func (*StreamExcerpt) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StreamExcerpt) GetHead() []byte {
@@ -1925,14 +2099,17 @@ type Result struct {
 	// The bytes of stderr before the part that the result has.
 	StderrOffset int64 `protobuf:"varint,14,opt,name=stderr_offset,json=stderrOffset,proto3" json:"stderr_offset,omitempty"`
 	// Set only with files, for their provenance.
-	InputVersion  string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
+	InputVersion string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
+	// That of the task, without what only its run needs.
+	Row           *Row    `protobuf:"bytes,20,opt,name=row,proto3" json:"row,omitempty"`
+	Group         *string `protobuf:"bytes,490,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2121,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2134,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetFormatVersion() uint32 {
@@ -2079,6 +2256,20 @@ func (x *Result) GetInputVersion() string {
 	return ""
 }
 
+func (x *Result) GetRow() *Row {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *Result) GetGroup() string {
+	if x != nil && x.Group != nil {
+		return *x.Group
+	}
+	return ""
+}
+
 // OutputFile is a file that a task left in its output directory.
 type OutputFile struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2093,7 +2284,7 @@ type OutputFile struct {
 
 func (x *OutputFile) Reset() {
 	*x = OutputFile{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2105,7 +2296,7 @@ func (x *OutputFile) String() string {
 func (*OutputFile) ProtoMessage() {}
 
 func (x *OutputFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2118,7 +2309,7 @@ func (x *OutputFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
 func (*OutputFile) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutputFile) GetName() string {
@@ -2166,7 +2357,7 @@ type ReusedOutput struct {
 
 func (x *ReusedOutput) Reset() {
 	*x = ReusedOutput{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2178,7 +2369,7 @@ func (x *ReusedOutput) String() string {
 func (*ReusedOutput) ProtoMessage() {}
 
 func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2191,7 +2382,7 @@ func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReusedOutput.ProtoReflect.Descriptor instead.
 func (*ReusedOutput) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReusedOutput) GetBlob() *blobpb.Blob {
@@ -2253,6 +2444,10 @@ type Task struct {
 	Shard   uint32 `protobuf:"varint,20,opt,name=shard,proto3" json:"shard,omitempty"`
 	Ordinal uint64 `protobuf:"varint,21,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
 	IsInit  bool   `protobuf:"varint,90,opt,name=is_init,json=isInit,proto3" json:"is_init,omitempty"`
+	// Set in stage 0 of a job with a table. For a row of --tasks, input is its largest object, or unset if it has none,
+	// and sidecars are all of the others. A group has only the variables.
+	Row   *Row   `protobuf:"bytes,8,opt,name=row,proto3" json:"row,omitempty"`
+	Group *Group `protobuf:"bytes,490,opt,name=group,proto3" json:"group,omitempty"`
 	// Unless zero, an attempt has exceeded its memory limit, and each command has at least this much.
 	RaisedMemoryBytes uint64 `protobuf:"varint,500,opt,name=raised_memory_bytes,json=raisedMemoryBytes,proto3" json:"raised_memory_bytes,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -2261,7 +2456,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2468,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2481,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Task) GetStage() uint32 {
@@ -2359,11 +2554,178 @@ func (x *Task) GetIsInit() bool {
 	return false
 }
 
+func (x *Task) GetRow() *Row {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *Task) GetGroup() *Group {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
 func (x *Task) GetRaisedMemoryBytes() uint64 {
 	if x != nil {
 		return x.RaisedMemoryBytes
 	}
 	return 0
+}
+
+// Row is a row of --tasks or an input, with one value of each --each.
+type Row struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// NAME=VALUE, as written.
+	Variables []string `protobuf:"bytes,1,rep,name=variables,proto3" json:"variables,omitempty"`
+	// Distinguishes the tasks of a job that have the same input_url and variables.
+	Occurrence uint64 `protobuf:"varint,2,opt,name=occurrence,proto3" json:"occurrence,omitempty"`
+	// Empty for a row of --tasks.
+	InputUrl string `protobuf:"bytes,3,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
+	// The task's position and name. A result has them in its row key.
+	Number uint32 `protobuf:"varint,4,opt,name=number,proto3" json:"number,omitempty"`
+	Name   string `protobuf:"bytes,5,opt,name=name,proto3" json:"name,omitempty"`
+	// For a row of --tasks: the paths of the task's input and sidecars, relative to its input directory.
+	Paths []string `protobuf:"bytes,6,rep,name=paths,proto3" json:"paths,omitempty"`
+	// NAME=PATH for each cell with objects, in the order of variables. PATH is relative too.
+	PathVariables []string `protobuf:"bytes,7,rep,name=path_variables,json=pathVariables,proto3" json:"path_variables,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Row) Reset() {
+	*x = Row{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Row) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Row) ProtoMessage() {}
+
+func (x *Row) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Row.ProtoReflect.Descriptor instead.
+func (*Row) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Row) GetVariables() []string {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
+}
+
+func (x *Row) GetOccurrence() uint64 {
+	if x != nil {
+		return x.Occurrence
+	}
+	return 0
+}
+
+func (x *Row) GetInputUrl() string {
+	if x != nil {
+		return x.InputUrl
+	}
+	return ""
+}
+
+func (x *Row) GetNumber() uint32 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *Row) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Row) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+func (x *Row) GetPathVariables() []string {
+	if x != nil {
+		return x.PathVariables
+	}
+	return nil
+}
+
+// Group selects the results of the previous stage that one reduce task reads.
+type Group struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value string                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// The encoded mobula.metadata.TaskResult of each successful member, unless those are too large to travel with the task.
+	Members       [][]byte `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Group) Reset() {
+	*x = Group{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Group) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Group) ProtoMessage() {}
+
+func (x *Group) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Group.ProtoReflect.Descriptor instead.
+func (*Group) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Group) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+func (x *Group) GetMembers() [][]byte {
+	if x != nil {
+		return x.Members
+	}
+	return nil
 }
 
 type Assignment struct {
@@ -2383,7 +2745,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2757,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2770,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Assignment) GetAttempt() uint64 {
@@ -2471,7 +2833,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2845,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2858,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ExchangeRequest) GetJobId() string {
@@ -2602,7 +2964,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2614,7 +2976,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2627,7 +2989,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Outcome) GetAttempt() uint64 {
@@ -2750,7 +3112,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2762,7 +3124,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2775,7 +3137,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
@@ -2843,7 +3205,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3217,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3230,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EndRequest) GetJobId() string {
@@ -2888,7 +3250,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2900,7 +3262,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2913,7 +3275,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StatusRequest) GetJobId() string {
@@ -2947,7 +3309,7 @@ type OpenShellRequest struct {
 
 func (x *OpenShellRequest) Reset() {
 	*x = OpenShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2959,7 +3321,7 @@ func (x *OpenShellRequest) String() string {
 func (*OpenShellRequest) ProtoMessage() {}
 
 func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2972,7 +3334,7 @@ func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
 func (*OpenShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *OpenShellRequest) GetPlan() *Plan {
@@ -3035,7 +3397,7 @@ type ShellRequest struct {
 
 func (x *ShellRequest) Reset() {
 	*x = ShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3409,7 @@ func (x *ShellRequest) String() string {
 func (*ShellRequest) ProtoMessage() {}
 
 func (x *ShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3422,7 @@ func (x *ShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
 func (*ShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShellRequest) GetShellId() string {
@@ -3129,7 +3491,7 @@ type ShellResponse struct {
 
 func (x *ShellResponse) Reset() {
 	*x = ShellResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +3503,7 @@ func (x *ShellResponse) String() string {
 func (*ShellResponse) ProtoMessage() {}
 
 func (x *ShellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +3516,7 @@ func (x *ShellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
 func (*ShellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShellResponse) GetOffset() int64 {
@@ -3210,7 +3572,7 @@ type AssetRequest struct {
 
 func (x *AssetRequest) Reset() {
 	*x = AssetRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3584,7 @@ func (x *AssetRequest) String() string {
 func (*AssetRequest) ProtoMessage() {}
 
 func (x *AssetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3597,7 @@ func (x *AssetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
 func (*AssetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *AssetRequest) GetVersion() string {
@@ -3263,7 +3625,7 @@ type AssetResponse struct {
 
 func (x *AssetResponse) Reset() {
 	*x = AssetResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3637,7 @@ func (x *AssetResponse) String() string {
 func (*AssetResponse) ProtoMessage() {}
 
 func (x *AssetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3650,7 @@ func (x *AssetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
 func (*AssetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AssetResponse) GetParent() uint32 {
@@ -3317,7 +3679,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3691,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3704,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LogsRequest) GetJobId() string {
@@ -3375,7 +3737,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3387,7 +3749,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3400,7 +3762,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LogsResponse) GetLogs() []*TaskLog {
@@ -3425,7 +3787,7 @@ type TaskLog struct {
 
 func (x *TaskLog) Reset() {
 	*x = TaskLog{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3799,7 @@ func (x *TaskLog) String() string {
 func (*TaskLog) ProtoMessage() {}
 
 func (x *TaskLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3812,7 @@ func (x *TaskLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskLog.ProtoReflect.Descriptor instead.
 func (*TaskLog) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{34}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *TaskLog) GetStage() uint32 {
@@ -3515,7 +3877,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3527,7 +3889,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3540,7 +3902,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{35}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *PieceRequest) GetJobId() string {
@@ -3663,7 +4025,7 @@ type PieceResponse struct {
 
 func (x *PieceResponse) Reset() {
 	*x = PieceResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3675,7 +4037,7 @@ func (x *PieceResponse) String() string {
 func (*PieceResponse) ProtoMessage() {}
 
 func (x *PieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3688,7 +4050,7 @@ func (x *PieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceResponse.ProtoReflect.Descriptor instead.
 func (*PieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{36}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PieceResponse) GetSummary() []int64 {
@@ -3724,14 +4086,16 @@ var File_internal_job_jobpb_job_proto protoreflect.FileDescriptor
 const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\n" +
 	"\x1cinternal/job/jobpb/job.proto\x12\n" +
-	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\x1a*internal/metadata/metadatapb/records.proto\"\xb1\x01\n" +
+	"mobula.job\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\x1a*internal/metadata/metadatapb/records.proto\"\x86\x02\n" +
 	"\x05Stage\x12\x1f\n" +
 	"\vfirst_phase\x18\x01 \x01(\rR\n" +
 	"firstPhase\x12#\n" +
 	"\rreducer_count\x18\x02 \x01(\rR\freducerCount\x12\x1a\n" +
 	"\bcommands\x18\x03 \x03(\tR\bcommands\x12\x1f\n" +
 	"\vreads_files\x18\x04 \x01(\bR\n" +
-	"readsFiles\x12%\n" +
+	"readsFiles\x12&\n" +
+	"\x0egroup_variable\x18\xea\x03 \x01(\tR\rgroupVariable\x12+\n" +
+	"\x11group_key_pattern\x18\xeb\x03 \x01(\tR\x0fgroupKeyPattern\x12%\n" +
 	"\x0eworker_indexes\x185 \x03(\rR\rworkerIndexes\"\x89\x01\n" +
 	"\x06Limits\x12\x1e\n" +
 	"\n" +
@@ -3754,7 +4118,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
 	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\"\n" +
-	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\xf6\r\n" +
+	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\x80\x0f\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -3802,7 +4166,12 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +
 	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\x12=\n" +
 	"\x0estaging_bucket\x18? \x01(\v2\x16.mobula.cluster.BucketR\rstagingBucket\x12-\n" +
-	"\x06images\x18n \x03(\v2\x15.mobula.cluster.ImageR\x06images\x12\x13\n" +
+	"\x06images\x18n \x03(\v2\x15.mobula.cluster.ImageR\x06images\x120\n" +
+	"\x05table\x18\xea\x03 \x01(\v2\x19.mobula.job.TableLocationR\x05table\x12 \n" +
+	"\vkeeps_paths\x18\xeb\x03 \x01(\bR\n" +
+	"keepsPaths\x124\n" +
+	"\n" +
+	"path_roots\x18\xec\x03 \x03(\v2\x14.mobula.job.PathRootR\tpathRoots\x12\x13\n" +
 	"\x04name\x18\xf4\x03 \x01(\tR\x04name\x12%\n" +
 	"\x0emax_task_count\x18\xf5\x03 \x01(\rR\fmaxTaskCount\x12)\n" +
 	"\x10max_memory_bytes\x18\xf6\x03 \x01(\x04R\x0emaxMemoryBytes\x12A\n" +
@@ -3810,12 +4179,21 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tafter_ids\x18\xf8\x03 \x03(\tR\bafterIds\"h\n" +
 	"\rPhaseSettings\x12*\n" +
 	"\x06limits\x18\x01 \x01(\v2\x12.mobula.job.LimitsR\x06limits\x12+\n" +
-	"\x05image\x18\x02 \x01(\v2\x15.mobula.cluster.ImageR\x05image\"f\n" +
+	"\x05image\x18\x02 \x01(\v2\x15.mobula.cluster.ImageR\x05image\"_\n" +
+	"\rTableLocation\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
+	"\vheader_size\x18\x03 \x01(\x03R\n" +
+	"headerSize\"{\n" +
+	"\bPathRoot\x12%\n" +
+	"\x0efirst_position\x18\x01 \x01(\rR\rfirstPosition\x12!\n" +
+	"\fend_position\x18\x02 \x01(\rR\vendPosition\x12%\n" +
+	"\x0edirectory_size\x18\x03 \x01(\rR\rdirectorySize\"f\n" +
 	"\fAssetSummary\x12\x10\n" +
 	"\x03url\x18\x01 \x01(\tR\x03url\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\tR\aversion\"\xc4\x04\n" +
+	"\aversion\x18\x04 \x01(\tR\aversion\"\xcf\x05\n" +
 	"\bProgress\x12\x1f\n" +
 	"\vinput_count\x18\x01 \x01(\x03R\n" +
 	"inputCount\x12'\n" +
@@ -3832,8 +4210,12 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\fhidden_count\x18\xfa\x01 \x01(\x03R\vhiddenCount\x12.\n" +
 	"\x13ended_reducer_count\x18< \x01(\x03R\x11endedReducerCount\x120\n" +
 	"\x14failed_reducer_count\x18= \x01(\x03R\x12failedReducerCount\x12\x15\n" +
-	"\x06cpu_us\x18> \x01(\x03R\x05cpuUs\x124\n" +
-	"\x16is_input_count_partial\x18\xf4\x03 \x01(\bR\x13isInputCountPartial\"\x8f\x01\n" +
+	"\x06cpu_us\x18> \x01(\x03R\x05cpuUs\x12I\n" +
+	"\fgroup_counts\x18\xea\x03 \x03(\v2%.mobula.job.Progress.GroupCountsEntryR\vgroupCounts\x124\n" +
+	"\x16is_input_count_partial\x18\xf4\x03 \x01(\bR\x13isInputCountPartial\x1a>\n" +
+	"\x10GroupCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x8f\x01\n" +
 	"\rStderrSummary\x12\x1d\n" +
 	"\n" +
 	"task_count\x18\x01 \x01(\x03R\ttaskCount\x125\n" +
@@ -3907,7 +4289,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\rStreamExcerpt\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\fR\x04tail\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\x8d\x05\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xd6\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -3928,7 +4310,10 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tis_reused\x18\f \x01(\bR\bisReused\x12,\n" +
 	"\x05files\x18\r \x03(\v2\x16.mobula.job.OutputFileR\x05files\x12#\n" +
 	"\rstderr_offset\x18\x0e \x01(\x03R\fstderrOffset\x12#\n" +
-	"\rinput_version\x18\x0f \x01(\tR\finputVersionJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"m\n" +
+	"\rinput_version\x18\x0f \x01(\tR\finputVersion\x12!\n" +
+	"\x03row\x18\x14 \x01(\v2\x0f.mobula.job.RowR\x03row\x12\x1a\n" +
+	"\x05group\x18\xea\x03 \x01(\tH\x00R\x05group\x88\x01\x01B\b\n" +
+	"\x06_groupJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"m\n" +
 	"\n" +
 	"OutputFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -3943,7 +4328,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tfile_keys\x18\x04 \x03(\tR\bfileKeys\x12;\n" +
 	"\routput_bucket\x18\x05 \x01(\v2\x16.mobula.cluster.BucketR\foutputBucket\x12\x1d\n" +
 	"\n" +
-	"output_key\x18\x06 \x01(\tR\toutputKeyJ\x04\b\a\x10\b\"\xa8\x03\n" +
+	"output_key\x18\x06 \x01(\tR\toutputKeyJ\x04\b\a\x10\b\"\xf5\x03\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -3954,8 +4339,23 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\afailure\x18\a \x01(\v2\x13.mobula.job.FailureR\afailure\x12\x14\n" +
 	"\x05shard\x18\x14 \x01(\rR\x05shard\x12\x18\n" +
 	"\aordinal\x18\x15 \x01(\x04R\aordinal\x12\x17\n" +
-	"\ais_init\x18Z \x01(\bR\x06isInit\x12/\n" +
-	"\x13raised_memory_bytes\x18\xf4\x03 \x01(\x04R\x11raisedMemoryBytes\"\x96\x01\n" +
+	"\ais_init\x18Z \x01(\bR\x06isInit\x12!\n" +
+	"\x03row\x18\b \x01(\v2\x0f.mobula.job.RowR\x03row\x12(\n" +
+	"\x05group\x18\xea\x03 \x01(\v2\x11.mobula.job.GroupR\x05group\x12/\n" +
+	"\x13raised_memory_bytes\x18\xf4\x03 \x01(\x04R\x11raisedMemoryBytes\"\xc9\x01\n" +
+	"\x03Row\x12\x1c\n" +
+	"\tvariables\x18\x01 \x03(\tR\tvariables\x12\x1e\n" +
+	"\n" +
+	"occurrence\x18\x02 \x01(\x04R\n" +
+	"occurrence\x12\x1b\n" +
+	"\tinput_url\x18\x03 \x01(\tR\binputUrl\x12\x16\n" +
+	"\x06number\x18\x04 \x01(\rR\x06number\x12\x12\n" +
+	"\x04name\x18\x05 \x01(\tR\x04name\x12\x14\n" +
+	"\x05paths\x18\x06 \x03(\tR\x05paths\x12%\n" +
+	"\x0epath_variables\x18\a \x03(\tR\rpathVariables\"7\n" +
+	"\x05Group\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\tR\x05value\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\fR\amembers\"\x96\x01\n" +
 	"\n" +
 	"Assignment\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12\x12\n" +
@@ -4108,7 +4508,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -4119,102 +4519,113 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*OutputQuota)(nil),             // 6: mobula.job.OutputQuota
 	(*Plan)(nil),                    // 7: mobula.job.Plan
 	(*PhaseSettings)(nil),           // 8: mobula.job.PhaseSettings
-	(*AssetSummary)(nil),            // 9: mobula.job.AssetSummary
-	(*Progress)(nil),                // 10: mobula.job.Progress
-	(*StderrSummary)(nil),           // 11: mobula.job.StderrSummary
-	(*StderrLine)(nil),              // 12: mobula.job.StderrLine
-	(*Record)(nil),                  // 13: mobula.job.Record
-	(*InitResult)(nil),              // 14: mobula.job.InitResult
-	(*HostChange)(nil),              // 15: mobula.job.HostChange
-	(*Failure)(nil),                 // 16: mobula.job.Failure
-	(*FailureLog)(nil),              // 17: mobula.job.FailureLog
-	(*StreamExcerpt)(nil),           // 18: mobula.job.StreamExcerpt
-	(*Result)(nil),                  // 19: mobula.job.Result
-	(*OutputFile)(nil),              // 20: mobula.job.OutputFile
-	(*ReusedOutput)(nil),            // 21: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 22: mobula.job.Task
-	(*Assignment)(nil),              // 23: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 24: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 25: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 26: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 27: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 28: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 29: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 30: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 31: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 32: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 33: mobula.job.AssetResponse
-	(*LogsRequest)(nil),             // 34: mobula.job.LogsRequest
-	(*LogsResponse)(nil),            // 35: mobula.job.LogsResponse
-	(*TaskLog)(nil),                 // 36: mobula.job.TaskLog
-	(*PieceRequest)(nil),            // 37: mobula.job.PieceRequest
-	(*PieceResponse)(nil),           // 38: mobula.job.PieceResponse
-	nil,                             // 39: mobula.job.Record.RejectedAttemptsEntry
-	(*metadatapb.NamedKey)(nil),     // 40: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 41: mobula.cluster.Bucket
-	(*clusterpb.Image)(nil),         // 42: mobula.cluster.Image
-	(*blobpb.Blob)(nil),             // 43: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 44: mobula.metadata.PinnedObject
+	(*TableLocation)(nil),           // 9: mobula.job.TableLocation
+	(*PathRoot)(nil),                // 10: mobula.job.PathRoot
+	(*AssetSummary)(nil),            // 11: mobula.job.AssetSummary
+	(*Progress)(nil),                // 12: mobula.job.Progress
+	(*StderrSummary)(nil),           // 13: mobula.job.StderrSummary
+	(*StderrLine)(nil),              // 14: mobula.job.StderrLine
+	(*Record)(nil),                  // 15: mobula.job.Record
+	(*InitResult)(nil),              // 16: mobula.job.InitResult
+	(*HostChange)(nil),              // 17: mobula.job.HostChange
+	(*Failure)(nil),                 // 18: mobula.job.Failure
+	(*FailureLog)(nil),              // 19: mobula.job.FailureLog
+	(*StreamExcerpt)(nil),           // 20: mobula.job.StreamExcerpt
+	(*Result)(nil),                  // 21: mobula.job.Result
+	(*OutputFile)(nil),              // 22: mobula.job.OutputFile
+	(*ReusedOutput)(nil),            // 23: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 24: mobula.job.Task
+	(*Row)(nil),                     // 25: mobula.job.Row
+	(*Group)(nil),                   // 26: mobula.job.Group
+	(*Assignment)(nil),              // 27: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 28: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 29: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 30: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 31: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 32: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 33: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 34: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 35: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 36: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 37: mobula.job.AssetResponse
+	(*LogsRequest)(nil),             // 38: mobula.job.LogsRequest
+	(*LogsResponse)(nil),            // 39: mobula.job.LogsResponse
+	(*TaskLog)(nil),                 // 40: mobula.job.TaskLog
+	(*PieceRequest)(nil),            // 41: mobula.job.PieceRequest
+	(*PieceResponse)(nil),           // 42: mobula.job.PieceResponse
+	nil,                             // 43: mobula.job.Progress.GroupCountsEntry
+	nil,                             // 44: mobula.job.Record.RejectedAttemptsEntry
+	(*metadatapb.NamedKey)(nil),     // 45: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 46: mobula.cluster.Bucket
+	(*clusterpb.Image)(nil),         // 47: mobula.cluster.Image
+	(*blobpb.Blob)(nil),             // 48: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 49: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	40, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	41, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	41, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	45, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	46, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	46, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
-	9,  // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
-	41, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
-	41, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
-	41, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
-	42, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
-	8,  // 12: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
-	3,  // 13: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
-	42, // 14: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
-	11, // 15: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	12, // 16: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	7,  // 17: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 18: mobula.job.Record.state:type_name -> mobula.job.State
-	10, // 19: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	39, // 20: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	14, // 21: mobula.job.Record.init:type_name -> mobula.job.InitResult
-	16, // 22: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
-	20, // 23: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
-	18, // 24: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
-	18, // 25: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
-	16, // 26: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	20, // 27: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	43, // 28: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	19, // 29: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	41, // 30: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	41, // 31: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	44, // 32: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	44, // 33: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	21, // 34: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	16, // 35: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	7,  // 36: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	23, // 37: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 38: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	6,  // 39: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	14, // 40: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
-	1,  // 41: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	22, // 42: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	14, // 43: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	25, // 44: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 45: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	22, // 46: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	16, // 47: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 48: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	36, // 49: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	44, // 50: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	19, // 51: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	20, // 52: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	11, // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
+	46, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
+	46, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
+	46, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
+	47, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
+	9,  // 12: mobula.job.Plan.table:type_name -> mobula.job.TableLocation
+	10, // 13: mobula.job.Plan.path_roots:type_name -> mobula.job.PathRoot
+	8,  // 14: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
+	3,  // 15: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
+	47, // 16: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
+	13, // 17: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	43, // 18: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
+	14, // 19: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	7,  // 20: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 21: mobula.job.Record.state:type_name -> mobula.job.State
+	12, // 22: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	44, // 23: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	16, // 24: mobula.job.Record.init:type_name -> mobula.job.InitResult
+	18, // 25: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
+	22, // 26: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
+	20, // 27: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
+	20, // 28: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
+	18, // 29: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	22, // 30: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	25, // 31: mobula.job.Result.row:type_name -> mobula.job.Row
+	48, // 32: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	21, // 33: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	46, // 34: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	46, // 35: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	49, // 36: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	49, // 37: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	23, // 38: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	18, // 39: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	25, // 40: mobula.job.Task.row:type_name -> mobula.job.Row
+	26, // 41: mobula.job.Task.group:type_name -> mobula.job.Group
+	7,  // 42: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	27, // 43: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 44: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	6,  // 45: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	16, // 46: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 47: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	24, // 48: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	16, // 49: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	29, // 50: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 51: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	24, // 52: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	18, // 53: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 54: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	40, // 55: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	49, // 56: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	21, // 57: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	22, // 58: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -4222,13 +4633,14 @@ func file_internal_job_jobpb_job_proto_init() {
 	if File_internal_job_jobpb_job_proto != nil {
 		return
 	}
+	file_internal_job_jobpb_job_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -336,6 +336,10 @@ type Request struct {
 	ObservedPaths [][]byte `protobuf:"bytes,40,rep,name=observed_paths,json=observedPaths,proto3" json:"observed_paths,omitempty"`
 	// The reply's reads include those of the pipe that is stdin, under its name in /proc and with empty ranges.
 	ObservesStdin bool `protobuf:"varint,41,opt,name=observes_stdin,json=observesStdin,proto3" json:"observes_stdin,omitempty"`
+	// input_name is a file of a row, which is neither stdin nor $MOBULA_INPUT_FILE.
+	IsRowInput bool `protobuf:"varint,490,opt,name=is_row_input,json=isRowInput,proto3" json:"is_row_input,omitempty"`
+	// The task's own NAME=VALUE pairs.
+	Variables     []string `protobuf:"bytes,491,rep,name=variables,proto3" json:"variables,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -438,6 +442,20 @@ func (x *Request) GetObservesStdin() bool {
 		return x.ObservesStdin
 	}
 	return false
+}
+
+func (x *Request) GetIsRowInput() bool {
+	if x != nil {
+		return x.IsRowInput
+	}
+	return false
+}
+
+func (x *Request) GetVariables() []string {
+	if x != nil {
+		return x.Variables
+	}
+	return nil
 }
 
 type Shell struct {
@@ -882,7 +900,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
 	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
 	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
-	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xf4\x02\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xb6\x03\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -894,7 +912,10 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_input_tree\x18\x1e \x01(\bR\fhasInputTree\x12-\n" +
 	"\x05batch\x18\a \x03(\v2\x17.mobula.sandbox.RequestR\x05batch\x12%\n" +
 	"\x0eobserved_paths\x18( \x03(\fR\robservedPaths\x12%\n" +
-	"\x0eobserves_stdin\x18) \x01(\bR\robservesStdin\"F\n" +
+	"\x0eobserves_stdin\x18) \x01(\bR\robservesStdin\x12!\n" +
+	"\fis_row_input\x18\xea\x03 \x01(\bR\n" +
+	"isRowInput\x12\x1d\n" +
+	"\tvariables\x18\xeb\x03 \x03(\tR\tvariables\"F\n" +
 	"\x05Shell\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12#\n" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\"X\n" +
