@@ -336,6 +336,8 @@ type Request struct {
 	ObservedPaths [][]byte `protobuf:"bytes,40,rep,name=observed_paths,json=observedPaths,proto3" json:"observed_paths,omitempty"`
 	// The reply's reads include those of the pipe that is stdin, under its name in /proc and with empty ranges.
 	ObservesStdin bool `protobuf:"varint,41,opt,name=observes_stdin,json=observesStdin,proto3" json:"observes_stdin,omitempty"`
+	// The command is a worker, and stays for the next such request. The request carries no descriptor.
+	IsWorker bool `protobuf:"varint,53,opt,name=is_worker,json=isWorker,proto3" json:"is_worker,omitempty"`
 	// input_name is a file of a row, which is neither stdin nor $MOBULA_INPUT_FILE.
 	IsRowInput bool `protobuf:"varint,490,opt,name=is_row_input,json=isRowInput,proto3" json:"is_row_input,omitempty"`
 	// The task's own NAME=VALUE pairs.
@@ -440,6 +442,13 @@ func (x *Request) GetObservedPaths() [][]byte {
 func (x *Request) GetObservesStdin() bool {
 	if x != nil {
 		return x.ObservesStdin
+	}
+	return false
+}
+
+func (x *Request) GetIsWorker() bool {
+	if x != nil {
+		return x.IsWorker
 	}
 	return false
 }
@@ -595,7 +604,18 @@ type Reply struct {
 	IsDeclined       bool     `protobuf:"varint,8,opt,name=is_declined,json=isDeclined,proto3" json:"is_declined,omitempty"`
 	HasTestedFailure bool     `protobuf:"varint,40,opt,name=has_tested_failure,json=hasTestedFailure,proto3" json:"has_tested_failure,omitempty"`
 	// reads has an entry for each file that the task has read, and that is not known to be intact.
-	Reads         []*FileReads `protobuf:"bytes,50,rep,name=reads,proto3" json:"reads,omitempty"`
+	Reads []*FileReads `protobuf:"bytes,50,rep,name=reads,proto3" json:"reads,omitempty"`
+	// worker_start_nanoseconds is set in a reply of its own, when a new worker has read its first task.
+	// That reply carries a descriptor without a meaning, since another follows.
+	WorkerStartNanoseconds int64 `protobuf:"varint,53,opt,name=worker_start_nanoseconds,json=workerStartNanoseconds,proto3" json:"worker_start_nanoseconds,omitempty"`
+	// The worker has failed before it had read a task.
+	IsStartFailure bool `protobuf:"varint,54,opt,name=is_start_failure,json=isStartFailure,proto3" json:"is_start_failure,omitempty"`
+	// start_reads are the reads of a new worker before that point.
+	StartReads []*FileReads `protobuf:"bytes,55,rep,name=start_reads,json=startReads,proto3" json:"start_reads,omitempty"`
+	// finished_directory, unless empty, has a worker's output files. It is relative to the scratch directory.
+	FinishedDirectory string `protobuf:"bytes,56,opt,name=finished_directory,json=finishedDirectory,proto3" json:"finished_directory,omitempty"`
+	// The request's worker is still alive.
+	HasWorker     bool `protobuf:"varint,57,opt,name=has_worker,json=hasWorker,proto3" json:"has_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -726,6 +746,41 @@ func (x *Reply) GetReads() []*FileReads {
 		return x.Reads
 	}
 	return nil
+}
+
+func (x *Reply) GetWorkerStartNanoseconds() int64 {
+	if x != nil {
+		return x.WorkerStartNanoseconds
+	}
+	return 0
+}
+
+func (x *Reply) GetIsStartFailure() bool {
+	if x != nil {
+		return x.IsStartFailure
+	}
+	return false
+}
+
+func (x *Reply) GetStartReads() []*FileReads {
+	if x != nil {
+		return x.StartReads
+	}
+	return nil
+}
+
+func (x *Reply) GetFinishedDirectory() string {
+	if x != nil {
+		return x.FinishedDirectory
+	}
+	return ""
+}
+
+func (x *Reply) GetHasWorker() bool {
+	if x != nil {
+		return x.HasWorker
+	}
+	return false
 }
 
 // FileReads has the ranges that a task has read of one file, each as its start and its end.
@@ -900,7 +955,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
 	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
 	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
-	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xb6\x03\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xd3\x03\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -912,7 +967,8 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_input_tree\x18\x1e \x01(\bR\fhasInputTree\x12-\n" +
 	"\x05batch\x18\a \x03(\v2\x17.mobula.sandbox.RequestR\x05batch\x12%\n" +
 	"\x0eobserved_paths\x18( \x03(\fR\robservedPaths\x12%\n" +
-	"\x0eobserves_stdin\x18) \x01(\bR\robservesStdin\x12!\n" +
+	"\x0eobserves_stdin\x18) \x01(\bR\robservesStdin\x12\x1b\n" +
+	"\tis_worker\x185 \x01(\bR\bisWorker\x12!\n" +
 	"\fis_row_input\x18\xea\x03 \x01(\bR\n" +
 	"isRowInput\x12\x1d\n" +
 	"\tvariables\x18\xeb\x03 \x03(\tR\tvariables\"F\n" +
@@ -922,7 +978,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
-	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xba\x04\n" +
+	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xa8\x06\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -939,7 +995,14 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\vis_declined\x18\b \x01(\bR\n" +
 	"isDeclined\x12,\n" +
 	"\x12has_tested_failure\x18( \x01(\bR\x10hasTestedFailure\x12/\n" +
-	"\x05reads\x182 \x03(\v2\x19.mobula.sandbox.FileReadsR\x05reads\"m\n" +
+	"\x05reads\x182 \x03(\v2\x19.mobula.sandbox.FileReadsR\x05reads\x128\n" +
+	"\x18worker_start_nanoseconds\x185 \x01(\x03R\x16workerStartNanoseconds\x12(\n" +
+	"\x10is_start_failure\x186 \x01(\bR\x0eisStartFailure\x12:\n" +
+	"\vstart_reads\x187 \x03(\v2\x19.mobula.sandbox.FileReadsR\n" +
+	"startReads\x12-\n" +
+	"\x12finished_directory\x188 \x01(\tR\x11finishedDirectory\x12\x1d\n" +
+	"\n" +
+	"has_worker\x189 \x01(\bR\thasWorker\"m\n" +
 	"\tFileReads\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06tested\x18\x02 \x03(\x03R\x06tested\x12\x18\n" +
@@ -981,11 +1044,12 @@ var file_internal_job_sandbox_sandboxpb_sandbox_proto_depIdxs = []int32{
 	7, // 3: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
 	5, // 4: mobula.sandbox.Reply.batch:type_name -> mobula.sandbox.Reply
 	6, // 5: mobula.sandbox.Reply.reads:type_name -> mobula.sandbox.FileReads
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6, // 6: mobula.sandbox.Reply.start_reads:type_name -> mobula.sandbox.FileReads
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_sandbox_sandboxpb_sandbox_proto_init() }
