@@ -10,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
@@ -76,33 +77,61 @@ func TestRestoreChangesNoGroupIfAnUploadTargetHasLostItsReplica(t *testing.T) {
 	})
 }
 
-// The stopped node keeps the write undecided until the backup has ended.
-func TestRestoreListsNoStagedWriteThatWasNeverStored(t *testing.T) {
+// backUpUndecidedWrite stages data for "key" on nodes that never receive it. A stopped one keeps the write undecided
+// until the backup has ended.
+func (f *fixture) backUpUndecidedWrite(data []byte) (directory string, id *blobpb.WriteID) {
 	const stopped, earlierIncarnation = "west-storage-1", 1
-	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
 	f.StopNode(stopped)
 	ticket := f.objects.Metadata.OpenTicket(0)
-	record := &metadatapb.Object{Key: "key", Blob: &blobpb.Blob{Id: ticket.ID, Size: 1}, Md5: make([]byte, 16)}
+	stored := &blobpb.Blob{Id: ticket.ID, Size: int64(len(data)), Checksum: checksum.Compute(data)}
 	for _, name := range []string{"east-storage-1", stopped} {
-		record.Blob.Copies = append(record.Blob.Copies, &blobpb.Copy{Node: uint32(rpc.ComputeNodeID(name)), Id: ticket.ID})
+		stored.Copies = append(stored.Copies, &blobpb.Copy{Node: uint32(rpc.ComputeNodeID(name)), Id: ticket.ID})
 	}
-	put, err := f.objects.Metadata.StagePut(f.ctx, ticket, metadatapb.NewBucketRef(f.bucket), record, []uint64{earlierIncarnation, earlierIncarnation})
-	require.NoError(t, err)
-	require.NoError(t, put.Wait(f.ctx))
+	put, err := f.objects.Metadata.StagePut(f.ctx, ticket, metadatapb.NewBucketRef(f.bucket),
+		&metadatapb.Object{Key: "key", Blob: stored, Md5: make([]byte, 16)}, []uint64{earlierIncarnation, earlierIncarnation})
+	require.NoError(f.t, err)
+	require.NoError(f.t, put.Wait(f.ctx))
 	ticket.Close()
+	directory = f.t.TempDir()
 	_, err = f.client.BackUpMetadata(f.ctx, directory)
-	require.NoError(t, err)
+	require.NoError(f.t, err)
 	f.StartNode(stopped)
+	return directory, ticket.ID
+}
+
+func (f *fixture) waitForAbsence(key string) {
 	f.waitUntil(func(c *assert.CollectT) {
-		_, err := f.objects.GetObject(f.ctx, f.bucket, "key")
+		_, err := f.objects.GetObject(f.ctx, f.bucket, key)
 		assert.ErrorIs(c, err, metadata.ErrNoSuchKey)
 	})
-	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+}
+
+func TestRestoreListsNoStagedWriteThatWasNeverStored(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	directory, _ := f.backUpUndecidedWrite([]byte("data"))
+	f.waitForAbsence("key")
+	_, err := f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
 	require.NoError(t, err)
+	f.waitForAbsence("key")
+}
+
+func TestRestoreFinalizesAnUndecidedWriteWhoseCopiesHaveMoved(t *testing.T) {
+	f, data := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), []byte("data")
+	directory, id := f.backUpUndecidedWrite(data)
+	f.waitForAbsence("key")
+	label, err := (&blobpb.Label{Bucket: bucketName, Key: "key", Version: id}).MarshalVT()
+	require.NoError(t, err)
+	moved := f.objects.Metadata.OpenTicket(0)
+	defer moved.Close()
+	require.NoError(t, f.GetNode("east-storage-2").Store.Put(moved.ID, data, checksum.Compute(data), label))
+	f.restoreAllGroups(directory)
 	f.waitUntil(func(c *assert.CollectT) {
 		_, err := f.objects.GetObject(f.ctx, f.bucket, "key")
-		assert.ErrorIs(c, err, metadata.ErrNoSuchKey)
+		require.NotErrorIs(t, err, metadata.ErrNoSuchKey)
+		assert.NoError(c, err)
 	})
+	f.expected["key"] = data
+	f.waitForCopies(oneCopyPerSite)
 }
 
 // After a return under version 2, the map records no joining site, and the site lacks the copies that the backup names.

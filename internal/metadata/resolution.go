@@ -92,6 +92,8 @@ func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending, dura
 	case step == stepAbort && write.Finalized:
 		// The version has been overwritten and collected, or is beyond repair.
 		return metadatapb.Verdict_VERDICT_END_REPAIR, nil
+	case step == stepAbort && write.Restored:
+		return 0, errors.New("the check after the restore searches for moved copies")
 	case step == stepAbort:
 		return metadatapb.Verdict_VERDICT_ABORT, nil
 	case step == stepRetry:
@@ -189,8 +191,9 @@ func (r *resolver) probeCopies(ctx context.Context, write *shard.Pending) []blob
 			}).Stop()
 			presence := r.server.blobs.ProbeCopy(ctx, probed, write.Incarnations[position], relays)
 			isRemoved := node != nil && (node.State == clusterpb.NodeState_NODE_STATE_REMOVED || !slices.Contains(clusterMap.GetDataSites(), node.Site))
-			// A refusal no longer matters once the write is finalized.
-			if presence == blobpb.Presence_PRESENCE_UNKNOWN && isRemoved || presence == blobpb.Presence_PRESENCE_REFUSED && write.Finalized {
+			// A refusal no longer matters once the write is finalized. After a restore, it may be that of a moved copy.
+			isVoidRefusal := presence == blobpb.Presence_PRESENCE_REFUSED && (write.Finalized || write.Restored)
+			if presence == blobpb.Presence_PRESENCE_UNKNOWN && isRemoved || isVoidRefusal {
 				presence = blobpb.Presence_PRESENCE_MISSING
 			}
 			presences[position] = presence

@@ -7,13 +7,14 @@
 **Cause.** A backup has confirmed writes whose finalization came later. The resolver probed their nodes after the restore, and took the refusal of the drained one as proof that the write was never confirmed.
 
 **Fix.** A restore finalizes the backup's staged writes as unverified before any replica runs, and repair completes their copies. They [replace no version](k4-unverified-write-replaced-confirmed.md).
-An overwrite that format version 2 has staged is finalized too if the bucket has versioning, which keeps its predecessor.
+A backup of format version 4 also records which of them were aborted or stayed undecided.
 
-**Still open.** In both cases no named node has the bytes, which looks the same whether they were never stored, or stored and then moved or deleted.
+**Overwrites.** Without that record, finalizing an overwrite that was never stored would end a confirmed version, and the resolver dropped one whose copies had both moved.
+The restore now marks such a write, and every undecided one, as *restored*. No probe aborts it. The check after the restore looks for a moved copy by its label and links it, after which a resolver finalizes the write.
+The check aborts it only once every storage node that is not removed has been searched. Until then the key gets 503, and the leader's log names it.
+Failing the whole restore was rejected: nearly every snapshot under load has such a write.
 
-- A staged write that was never stored is listed without bytes, like an object that was deleted after the backup. Dropping it was the original bug.
-- Version 2's staged overwrite without versioning is left to the resolver, because finalizing one that was never stored would delete a confirmed version.
-  The resolver drops it if both copies have moved since, and salvage then recovers its bytes. Version 3 stages no overwrite.
+**Still open.** Bytes that were never stored look like bytes that were deleted after a backup of version 2 or 3, which retains nothing.
+A staged new key is then listed without bytes. A staged overwrite is dropped, and its predecessor, whose bytes were deleted too, fails to read.
 
-**Test.** `TestRestoreFinalizesAStagedWrite` and `TestRestoreFinalizesAVersionedOverwriteStagedByVersion2`. `TestKnownBugRestoreListsAStagedWriteThatWasNeverStored`
-and `TestKnownBugRestoreDropsAnOverwriteStagedByVersion2` show the rest.
+**Test.** `TestRestoreFinalizesAStagedWrite`, `TestProbeDoesNotAbortARestoredOverwrite`, `TestRestoreFinalizesAnUndecidedWriteWhoseCopiesHaveMoved` and `TestRestoreListsNoStagedWriteThatWasNeverStored`.

@@ -18,7 +18,6 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
-	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -46,6 +45,10 @@ type shardChecker struct {
 func (c *shardChecker) checkIfDue(ctx context.Context, state *metadatapb.RecoveryState) error {
 	if state.Check == nil || state.Check.Number == c.checkedNumber && time.Now().Before(c.dueTime) {
 		return nil
+	}
+	if len(state.RestoredWrites) > 0 {
+		// The scan of the records would wait for them.
+		return c.decideRestoredWrites(ctx, state.RestoredWrites)
 	}
 	startTime, result := time.Now(), &metadatapb.RestoreCheck{Number: state.Check.Number, IsScanned: true}
 	if err := c.checkRecords(ctx, result); err != nil {
@@ -120,7 +123,8 @@ func (c *shardChecker) checkRecords(ctx context.Context, result *metadatapb.Rest
 func (c *shardChecker) relinkRecords(ctx context.Context, records []*metadatapb.BlobRecord,
 	result *metadatapb.RestoreCheck,
 ) error {
-	moved, err := c.findMovedCopies(ctx, records)
+	liveNodes, _ := c.listStorageNodes()
+	moved, err := c.findMovedCopies(ctx, liveNodes, records)
 	if err != nil {
 		return err
 	}
@@ -154,7 +158,7 @@ func (c *shardChecker) relinkRecords(ctx context.Context, records []*metadatapb.
 var errNoMovedCopy = rpc.Errorf(rpc.Absent, "no live node has a moved copy")
 
 // findMovedCopies matches a copy of format version 1, which has no label, by its size and checksum alone.
-func (c *shardChecker) findMovedCopies(ctx context.Context,
+func (c *shardChecker) findMovedCopies(ctx context.Context, nodes []rpc.NodeID,
 	records []*metadatapb.BlobRecord,
 ) (map[*metadatapb.BlobRecord][]*blobpb.Copy, error) {
 	type content struct {
@@ -179,11 +183,8 @@ func (c *shardChecker) findMovedCopies(ctx context.Context,
 	}
 	listings, ctx := errgroup.WithContext(ctx)
 	listings.SetLimit(maxConcurrentListings)
-	for _, node := range c.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE) {
-		if id := rpc.NodeID(node.Id); node.State != clusterpb.NodeState_NODE_STATE_REMOVED &&
-			c.objects.Member.IsStoreLive(id) {
-			listings.Go(func() error { return c.visitKeptCopies(ctx, id, addCopy) })
-		}
+	for _, node := range nodes {
+		listings.Go(func() error { return c.visitKeptCopies(ctx, node, addCopy) })
 	}
 	return moved, listings.Wait()
 }

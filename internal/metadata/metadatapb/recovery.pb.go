@@ -34,9 +34,11 @@ type RecoveryState struct {
 	// Set from a restore until a scan has found every record's copies.
 	Check *RestoreCheck `protobuf:"bytes,3,opt,name=check,proto3" json:"check,omitempty"`
 	// Counts the restores that have ended the shard's jobs, including those of other shards.
-	RestoreCount  uint64 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreCount uint64 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// Set in answers only: the staged writes that a restore has left undecided.
+	RestoredWrites []*RestoredWrite `protobuf:"bytes,5,rep,name=restored_writes,json=restoredWrites,proto3" json:"restored_writes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoveryState) Reset() {
@@ -97,6 +99,73 @@ func (x *RecoveryState) GetRestoreCount() uint64 {
 	return 0
 }
 
+func (x *RecoveryState) GetRestoredWrites() []*RestoredWrite {
+	if x != nil {
+		return x.RestoredWrites
+	}
+	return nil
+}
+
+type RestoredWrite struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Blob          *blobpb.Blob           `protobuf:"bytes,3,opt,name=blob,proto3" json:"blob,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoredWrite) Reset() {
+	*x = RestoredWrite{}
+	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoredWrite) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoredWrite) ProtoMessage() {}
+
+func (x *RestoredWrite) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoredWrite.ProtoReflect.Descriptor instead.
+func (*RestoredWrite) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RestoredWrite) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *RestoredWrite) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RestoredWrite) GetBlob() *blobpb.Blob {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
 // Backup is one shard's part of a backup's retention.
 type Backup struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -129,7 +198,7 @@ type Backup struct {
 
 func (x *Backup) Reset() {
 	*x = Backup{}
-	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -141,7 +210,7 @@ func (x *Backup) String() string {
 func (*Backup) ProtoMessage() {}
 
 func (x *Backup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -154,7 +223,7 @@ func (x *Backup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Backup.ProtoReflect.Descriptor instead.
 func (*Backup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Backup) GetId() uint64 {
@@ -265,7 +334,7 @@ type RestoreCheck struct {
 
 func (x *RestoreCheck) Reset() {
 	*x = RestoreCheck{}
-	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -277,7 +346,7 @@ func (x *RestoreCheck) String() string {
 func (*RestoreCheck) ProtoMessage() {}
 
 func (x *RestoreCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -290,7 +359,7 @@ func (x *RestoreCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCheck.ProtoReflect.Descriptor instead.
 func (*RestoreCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RestoreCheck) GetNumber() uint64 {
@@ -332,6 +401,7 @@ type RecoveryChange struct {
 	//	*RecoveryChange_EndBackupAtLimit
 	//	*RecoveryChange_EndJobs
 	//	*RecoveryChange_RecordCheck
+	//	*RecoveryChange_AbortRestoredWrite
 	Operation     isRecoveryChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -339,7 +409,7 @@ type RecoveryChange struct {
 
 func (x *RecoveryChange) Reset() {
 	*x = RecoveryChange{}
-	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +421,7 @@ func (x *RecoveryChange) String() string {
 func (*RecoveryChange) ProtoMessage() {}
 
 func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +434,7 @@ func (x *RecoveryChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryChange.ProtoReflect.Descriptor instead.
 func (*RecoveryChange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoveryChange) GetOperation() isRecoveryChange_Operation {
@@ -437,6 +507,15 @@ func (x *RecoveryChange) GetRecordCheck() *RestoreCheck {
 	return nil
 }
 
+func (x *RecoveryChange) GetAbortRestoredWrite() *blobpb.Blob {
+	if x != nil {
+		if x, ok := x.Operation.(*RecoveryChange_AbortRestoredWrite); ok {
+			return x.AbortRestoredWrite
+		}
+	}
+	return nil
+}
+
 type isRecoveryChange_Operation interface {
 	isRecoveryChange_Operation()
 }
@@ -472,6 +551,11 @@ type RecoveryChange_RecordCheck struct {
 	RecordCheck *RestoreCheck `protobuf:"bytes,7,opt,name=record_check,json=recordCheck,proto3,oneof"`
 }
 
+type RecoveryChange_AbortRestoredWrite struct {
+	// The blob of a restored write of which no storage node has a copy, named or moved.
+	AbortRestoredWrite *blobpb.Blob `protobuf:"bytes,8,opt,name=abort_restored_write,json=abortRestoredWrite,proto3,oneof"`
+}
+
 func (*RecoveryChange_BeginBackup) isRecoveryChange_Operation() {}
 
 func (*RecoveryChange_SetBackupIndex) isRecoveryChange_Operation() {}
@@ -486,16 +570,23 @@ func (*RecoveryChange_EndJobs) isRecoveryChange_Operation() {}
 
 func (*RecoveryChange_RecordCheck) isRecoveryChange_Operation() {}
 
+func (*RecoveryChange_AbortRestoredWrite) isRecoveryChange_Operation() {}
+
 var File_internal_metadata_metadatapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/metadatapb/recovery.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\"\xdc\x01\n" +
+	"+internal/metadata/metadatapb/recovery.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\"\xa5\x02\n" +
 	"\rRecoveryState\x121\n" +
 	"\abackups\x18\x01 \x03(\v2\x17.mobula.metadata.BackupR\abackups\x12>\n" +
 	"\x1bobsolete_intermediate_index\x18\x02 \x01(\x04R\x19obsoleteIntermediateIndex\x123\n" +
 	"\x05check\x18\x03 \x01(\v2\x1d.mobula.metadata.RestoreCheckR\x05check\x12#\n" +
-	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\"\xca\x03\n" +
+	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\x12G\n" +
+	"\x0frestored_writes\x18\x05 \x03(\v2\x1e.mobula.metadata.RestoredWriteR\x0erestoredWrites\"e\n" +
+	"\rRestoredWrite\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
+	"\x04blob\x18\x03 \x01(\v2\x11.mobula.blob.BlobR\x04blob\"\xca\x03\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x17\n" +
@@ -518,7 +609,7 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"is_scanned\x18\x02 \x01(\bR\tisScanned\x12)\n" +
 	"\x10unreadable_count\x18\x03 \x01(\x03R\x0funreadableCount\x123\n" +
-	"\x15underreplicated_count\x18\x04 \x01(\x03R\x14underreplicatedCount\"\x82\x03\n" +
+	"\x15underreplicated_count\x18\x04 \x01(\x03R\x14underreplicatedCount\"\xc9\x03\n" +
 	"\x0eRecoveryChange\x12<\n" +
 	"\fbegin_backup\x18\x01 \x01(\v2\x17.mobula.metadata.BackupH\x00R\vbeginBackup\x12C\n" +
 	"\x10set_backup_index\x18\x02 \x01(\v2\x17.mobula.metadata.BackupH\x00R\x0esetBackupIndex\x12%\n" +
@@ -526,7 +617,8 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\x0erelease_backup\x18\x04 \x01(\x06H\x00R\rreleaseBackup\x12/\n" +
 	"\x13end_backup_at_limit\x18\x05 \x01(\x06H\x00R\x10endBackupAtLimit\x12\x1b\n" +
 	"\bend_jobs\x18\x06 \x01(\bH\x00R\aendJobs\x12B\n" +
-	"\frecord_check\x18\a \x01(\v2\x1d.mobula.metadata.RestoreCheckH\x00R\vrecordCheckB\v\n" +
+	"\frecord_check\x18\a \x01(\v2\x1d.mobula.metadata.RestoreCheckH\x00R\vrecordCheck\x12E\n" +
+	"\x14abort_restored_write\x18\b \x01(\v2\x11.mobula.blob.BlobH\x00R\x12abortRestoredWriteB\v\n" +
 	"\toperationB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
@@ -541,27 +633,32 @@ func file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_recovery_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_metadata_metadatapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_metadata_metadatapb_recovery_proto_goTypes = []any{
 	(*RecoveryState)(nil),  // 0: mobula.metadata.RecoveryState
-	(*Backup)(nil),         // 1: mobula.metadata.Backup
-	(*RestoreCheck)(nil),   // 2: mobula.metadata.RestoreCheck
-	(*RecoveryChange)(nil), // 3: mobula.metadata.RecoveryChange
-	(*blobpb.WriteID)(nil), // 4: mobula.blob.WriteID
+	(*RestoredWrite)(nil),  // 1: mobula.metadata.RestoredWrite
+	(*Backup)(nil),         // 2: mobula.metadata.Backup
+	(*RestoreCheck)(nil),   // 3: mobula.metadata.RestoreCheck
+	(*RecoveryChange)(nil), // 4: mobula.metadata.RecoveryChange
+	(*blobpb.Blob)(nil),    // 5: mobula.blob.Blob
+	(*blobpb.WriteID)(nil), // 6: mobula.blob.WriteID
 }
 var file_internal_metadata_metadatapb_recovery_proto_depIdxs = []int32{
-	1, // 0: mobula.metadata.RecoveryState.backups:type_name -> mobula.metadata.Backup
-	2, // 1: mobula.metadata.RecoveryState.check:type_name -> mobula.metadata.RestoreCheck
-	4, // 2: mobula.metadata.Backup.aborted_writes:type_name -> mobula.blob.WriteID
-	4, // 3: mobula.metadata.Backup.undecided_writes:type_name -> mobula.blob.WriteID
-	1, // 4: mobula.metadata.RecoveryChange.begin_backup:type_name -> mobula.metadata.Backup
-	1, // 5: mobula.metadata.RecoveryChange.set_backup_index:type_name -> mobula.metadata.Backup
-	2, // 6: mobula.metadata.RecoveryChange.record_check:type_name -> mobula.metadata.RestoreCheck
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	2,  // 0: mobula.metadata.RecoveryState.backups:type_name -> mobula.metadata.Backup
+	3,  // 1: mobula.metadata.RecoveryState.check:type_name -> mobula.metadata.RestoreCheck
+	1,  // 2: mobula.metadata.RecoveryState.restored_writes:type_name -> mobula.metadata.RestoredWrite
+	5,  // 3: mobula.metadata.RestoredWrite.blob:type_name -> mobula.blob.Blob
+	6,  // 4: mobula.metadata.Backup.aborted_writes:type_name -> mobula.blob.WriteID
+	6,  // 5: mobula.metadata.Backup.undecided_writes:type_name -> mobula.blob.WriteID
+	2,  // 6: mobula.metadata.RecoveryChange.begin_backup:type_name -> mobula.metadata.Backup
+	2,  // 7: mobula.metadata.RecoveryChange.set_backup_index:type_name -> mobula.metadata.Backup
+	3,  // 8: mobula.metadata.RecoveryChange.record_check:type_name -> mobula.metadata.RestoreCheck
+	5,  // 9: mobula.metadata.RecoveryChange.abort_restored_write:type_name -> mobula.blob.Blob
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_recovery_proto_init() }
@@ -569,7 +666,7 @@ func file_internal_metadata_metadatapb_recovery_proto_init() {
 	if File_internal_metadata_metadatapb_recovery_proto != nil {
 		return
 	}
-	file_internal_metadata_metadatapb_recovery_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_metadata_metadatapb_recovery_proto_msgTypes[4].OneofWrappers = []any{
 		(*RecoveryChange_BeginBackup)(nil),
 		(*RecoveryChange_SetBackupIndex)(nil),
 		(*RecoveryChange_FinishBackup)(nil),
@@ -577,6 +674,7 @@ func file_internal_metadata_metadatapb_recovery_proto_init() {
 		(*RecoveryChange_EndBackupAtLimit)(nil),
 		(*RecoveryChange_EndJobs)(nil),
 		(*RecoveryChange_RecordCheck)(nil),
+		(*RecoveryChange_AbortRestoredWrite)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -584,7 +682,7 @@ func file_internal_metadata_metadatapb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_recovery_proto_rawDesc), len(file_internal_metadata_metadatapb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

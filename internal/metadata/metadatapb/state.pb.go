@@ -1330,9 +1330,11 @@ type PendingWrite struct {
 	// The index at which the write takes effect. Zero while a hold defers it.
 	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
 	// Staged writes only. An executed write stays pending only while it is unverified.
-	Finalized     bool `protobuf:"varint,5,opt,name=finalized,proto3" json:"finalized,omitempty"`
-	Unverified    bool `protobuf:"varint,6,opt,name=unverified,proto3" json:"unverified,omitempty"`
-	Executed      bool `protobuf:"varint,7,opt,name=executed,proto3" json:"executed,omitempty"`
+	Finalized  bool `protobuf:"varint,5,opt,name=finalized,proto3" json:"finalized,omitempty"`
+	Unverified bool `protobuf:"varint,6,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	Executed   bool `protobuf:"varint,7,opt,name=executed,proto3" json:"executed,omitempty"`
+	// A restore has left the write undecided. Its copies may have moved, so their absence does not abort it.
+	Restored      bool `protobuf:"varint,8,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1412,6 +1414,13 @@ func (x *PendingWrite) GetUnverified() bool {
 func (x *PendingWrite) GetExecuted() bool {
 	if x != nil {
 		return x.Executed
+	}
+	return false
+}
+
+func (x *PendingWrite) GetRestored() bool {
+	if x != nil {
+		return x.Restored
 	}
 	return false
 }
@@ -1572,7 +1581,7 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"\\\n" +
 	"\fRetainedList\x12/\n" +
 	"\bblob_ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\ablobIds\x12\x1b\n" +
-	"\tpin_index\x18\x02 \x01(\x04R\bpinIndex\"\xf0\x01\n" +
+	"\tpin_index\x18\x02 \x01(\x04R\bpinIndex\"\x8c\x02\n" +
 	"\fPendingWrite\x125\n" +
 	"\bmutation\x18\x01 \x01(\v2\x19.mobula.metadata.MutationR\bmutation\x12\x14\n" +
 	"\x05order\x18\x02 \x01(\x04R\x05order\x12#\n" +
@@ -1582,7 +1591,8 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\n" +
 	"unverified\x18\x06 \x01(\bR\n" +
 	"unverified\x12\x1a\n" +
-	"\bexecuted\x18\a \x01(\bR\bexecuted\"D\n" +
+	"\bexecuted\x18\a \x01(\bR\bexecuted\x12\x1a\n" +
+	"\brestored\x18\b \x01(\bR\brestored\"D\n" +
 	"\vPendingList\x125\n" +
 	"\x06writes\x18\x01 \x03(\v2\x1d.mobula.metadata.PendingWriteR\x06writes*\x91\x01\n" +
 	"\bPinState\x12\x17\n" +

@@ -1,17 +1,16 @@
 package shard
 
 import (
-	"errors"
 	"math"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const (
@@ -228,34 +227,46 @@ func TestAbortKeepsThePredecessorOfAnOverwriteStagedByVersion2(t *testing.T) {
 	require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
 }
 
-// restoreStagedOverwrite returns the sequence of the current version after the restore of an overwrite that version 2 has staged with sequence 2.
-func restoreStagedOverwrite(t *testing.T, versioning clusterpb.Versioning) uint64 {
+// restoreStagedOverwrite restores an overwrite that version 2 has staged with sequence 2, and returns its blob.
+func restoreStagedOverwrite(t *testing.T, versioning clusterpb.Versioning) (*attemptFixture, *blobpb.Blob) {
 	f := newFixtureOfVersion(t, format.Version2)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
 	overwrite := newPut(2, "key")
-	command := newCommand(t, 2, overwrite)
+	command, stored := newCommand(t, 2, overwrite), overwrite.GetPutObject().Object.Blob
 	overwrite.GetPutObject().Incarnations, overwrite.Bucket.Versioning = []uint64{1, 1}, versioning
 	command.Mutations[0] = encodeMessage(t, overwrite)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendCommand(command)[0].GetCode())
 	f.version = FormatVersion
 	require.NoError(t, PrepareBackup(testShard, f.batch, &metadatapb.Backup{}, nil))
 	f.restartMachine()
-	// Both copies have moved since the backup, so the resolver finds none.
-	f.resolveStaged(2, metadatapb.Verdict_VERDICT_ABORT)
-	require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
-	return f.getCurrentSequence()
+	return f, stored
 }
 
-func TestRestoreFinalizesAVersionedOverwriteStagedByVersion2(t *testing.T) {
-	require.EqualValues(t, 2, restoreStagedOverwrite(t, clusterpb.Versioning_VERSIONING_ENABLED))
-}
-
-func TestKnownBugRestoreDropsAnOverwriteStagedByVersion2(t *testing.T) {
-	var violation error
-	if restoreStagedOverwrite(t, clusterpb.Versioning_VERSIONING_NEVER_ENABLED) == 1 {
-		violation = errors.New("the key has the version before the overwrite")
+func TestProbeDoesNotAbortARestoredOverwrite(t *testing.T) {
+	for _, versioning := range []clusterpb.Versioning{
+		clusterpb.Versioning_VERSIONING_NEVER_ENABLED, clusterpb.Versioning_VERSIONING_ENABLED,
+	} {
+		f, stored := restoreStagedOverwrite(t, versioning)
+		// Both copies have moved since the backup, so the resolver finds none.
+		f.sendCommand(&metadatapb.Command{Resolutions: []*metadatapb.Resolution{
+			{Writer: testWriter, Sequence: 2, Verdict: metadatapb.Verdict_VERDICT_ABORT, Probed: stored.Copies},
+		}})
+		require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
+		f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
+		require.EqualValues(t, 2, f.getCurrentSequence())
 	}
-	testenv.ExpectBug(t, "N14", violation)
+}
+
+func TestCheckAbortsARestoredOverwriteOnlyIfItHasSearchedForEveryCopy(t *testing.T) {
+	for omittedCount, expectedSequence := range map[int]uint64{1: 2, 0: 1} {
+		f, stored := restoreStagedOverwrite(t, clusterpb.Versioning_VERSIONING_NEVER_ENABLED)
+		stored.Copies = stored.Copies[omittedCount:]
+		change := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_AbortRestoredWrite{AbortRestoredWrite: stored}}
+		abort := &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeRecovery{ChangeRecovery: change}}
+		f.sendCommand(newCommand(t, 3, abort))
+		f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
+		require.Equal(t, expectedSequence, f.getCurrentSequence())
+	}
 }
 
 func TestRetryOfADeletionFindsItsFence(t *testing.T) {

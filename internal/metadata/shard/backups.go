@@ -74,6 +74,8 @@ func (m *Machine) changeRecovery(change *metadatapb.RecoveryChange) *metadatapb.
 		m.endJobs()
 	case *metadatapb.RecoveryChange_RecordCheck:
 		recordRestoreCheck(state, operation.RecordCheck)
+	case *metadatapb.RecoveryChange_AbortRestoredWrite:
+		m.abortRestoredWrite(operation.AbortRestoredWrite)
 	}
 	return nil
 }
@@ -172,20 +174,36 @@ func (m *Machine) removeBackupBlob(rowKey []byte) {
 	}
 }
 
-// readRecovery adds the undecided writes of the backups that are not finished.
+// readRecovery adds the undecided writes of a restore, and of the backups that are not finished.
 func (q *queryRun) readRecovery() {
-	q.answer.Recovery = cmp.Or(getRow[metadatapb.RecoveryState](&q.rowReader, recoveryKey), &metadatapb.RecoveryState{})
-	for _, backup := range q.answer.Recovery.Backups {
-		if backup.IsFinished || backup.Index == 0 {
-			continue
-		}
-		q.scanPrefix([]byte{tablePending}, func(key, value []byte) {
-			for _, write := range decodeRow[metadatapb.PendingList](&q.rowReader, key, value).Writes {
-				if isStaged(write.Mutation) && !write.Finalized && write.ArrivalIndex <= backup.Index {
-					id := &blobpb.WriteID{Writer: write.Mutation.Writer, Sequence: write.Mutation.Sequence}
-					backup.UndecidedWrites = append(backup.UndecidedWrites, id)
-				}
+	state := cmp.Or(getRow[metadatapb.RecoveryState](&q.rowReader, recoveryKey), &metadatapb.RecoveryState{})
+	if q.answer.Recovery = state; state.Check != nil {
+		q.visitUndecidedWrites(func(write *metadatapb.PendingWrite) {
+			if object := write.Mutation.GetPutObject().Object; write.Restored {
+				restored := &metadatapb.RestoredWrite{BucketId: write.Mutation.Bucket.Id, Key: object.Key, Blob: object.Blob}
+				state.RestoredWrites = append(state.RestoredWrites, restored)
 			}
 		})
 	}
+	for _, backup := range state.Backups {
+		if backup.IsFinished || backup.Index == 0 {
+			continue
+		}
+		q.visitUndecidedWrites(func(write *metadatapb.PendingWrite) {
+			if write.ArrivalIndex <= backup.Index {
+				id := &blobpb.WriteID{Writer: write.Mutation.Writer, Sequence: write.Mutation.Sequence}
+				backup.UndecidedWrites = append(backup.UndecidedWrites, id)
+			}
+		})
+	}
+}
+
+func (q *queryRun) visitUndecidedWrites(visit func(*metadatapb.PendingWrite)) {
+	q.scanPrefix([]byte{tablePending}, func(key, value []byte) {
+		for _, write := range decodeRow[metadatapb.PendingList](&q.rowReader, key, value).Writes {
+			if isStaged(write.Mutation) && !write.Finalized {
+				visit(write)
+			}
+		}
+	})
 }

@@ -28,8 +28,8 @@ type Pending struct {
 	// Object is the version that a staged write makes, apart from its ordinal.
 	Object *metadatapb.Object
 	// The remaining fields are as in metadatapb.PendingWrite.
-	ArrivalIndex, Index             uint64
-	Finalized, Unverified, Executed bool
+	ArrivalIndex, Index                       uint64
+	Finalized, Unverified, Executed, Restored bool
 }
 
 // IsUndecided reports whether the write is staged, is not held, and awaits a resolution.
@@ -181,6 +181,7 @@ func (t *pendingTable) listViews() []*Pending {
 			write.view = &Pending{
 				ID: write.getID(), BucketID: write.key.bucketID, Key: write.key.key, Incarnations: write.Mutation.GetPutObject().GetIncarnations(),
 				ArrivalIndex: write.ArrivalIndex, Index: write.Index, Finalized: write.Finalized, Unverified: write.Unverified, Executed: write.Executed,
+				Restored: write.Restored,
 			}
 			write.view.Blob, _ = getNewBlob(write.Mutation)
 			if staged := write.Mutation.GetPutObject().GetObject(); isStaged(write.Mutation) {

@@ -33,13 +33,17 @@ func PrepareBackup(shardID uint32, batch *pebble.Batch, backup *metadatapb.Backu
 		return err
 	}
 	m.batch, m.index, m.unixMs, m.CancelJob = batch, backup.Index, time.Now().UnixMilli(), cancelJob
+	var outcomes *metadatapb.Backup
+	if m.HasVersion(format.Version4) {
+		outcomes = backup
+	}
 	m.ratchetVersion(FormatVersion)
 	// The earlier backups have been replaced since, and their bytes deleted.
 	m.releaseBackups(func(other *metadatapb.Backup) bool { return other.Id != backup.Id })
 	if own := m.getRecovery(true).FindBackup(backup.Id); own != nil {
 		own.Index, own.IsFinished, own.AbortedWrites = backup.Index, true, nil
 	}
-	m.restoreState(backup)
+	m.restoreState(outcomes)
 	m.pending.assignSlot()
 	return m.FinishBatch(batch)
 }
@@ -49,7 +53,8 @@ func EncodeRestoreCommand() ([]byte, error) {
 	return (&metadatapb.Command{Version: FormatVersion, UnixMs: time.Now().UnixMilli(), Restored: true}).MarshalVT()
 }
 
-// restoreState takes a nil backup on an old replica.
+// restoreState takes a nil backup if no manifest has the outcomes of the staged writes: on an old replica, or before
+// format version 4.
 func (m *Machine) restoreState(backup *metadatapb.Backup) {
 	m.restartExpiries()
 	if !m.HasVersion(format.Version4) {
@@ -90,23 +95,42 @@ func collectWriteKeys(ids []*blobpb.WriteID) map[WriteKey]bool {
 
 // resolveRestoredWrites decides the staged writes as the shard did during the backup. A probe proves little any more,
 // because the copies may have moved since. So a write that backup does not name is finalized, and repair completes
-// its copies. One that would delete a version, which only format version 2 stages, is left to a resolver.
+// its copies. Without backup, that is only a guess, which must not end a version. Such a write stays undecided until
+// a resolver finds a copy, or the check after the restore has searched all storage nodes.
 func (m *Machine) resolveRestoredWrites(backup *metadatapb.Backup) {
 	isAborted, isUndecided := collectWriteKeys(backup.GetAbortedWrites()), collectWriteKeys(backup.GetUndecidedWrites())
 	for _, write := range slices.Clone(m.pending.writes) {
 		resolution := &metadatapb.Resolution{Writer: write.Mutation.Writer, Sequence: write.Mutation.Sequence}
-		isVersioned := write.Mutation.Bucket.GetVersioning() == clusterpb.Versioning_VERSIONING_ENABLED
 		switch {
 		case !isStaged(write.Mutation) || write.Finalized:
 			continue
 		case write.Index == 0 || isAborted[write.getID()]: // A held write has not been confirmed.
 			resolution.Verdict = metadatapb.Verdict_VERDICT_ABORT
-		case isUndecided[write.getID()] || m.hasReplaceableVersion(write.key) && !isVersioned:
+		case isUndecided[write.getID()] || backup == nil && m.isOverwrite(write):
+			write.Restored = m.HasVersion(format.Version4)
+			m.pending.markChanged(write)
 			continue
 		default:
 			resolution.Verdict = metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED
 		}
 		m.resolveStaged(resolution)
+	}
+}
+
+// isOverwrite reports whether a restore treats write, which is in its key's queue, as one that ends a version.
+func (m *Machine) isOverwrite(write *pendingWrite) bool {
+	if !m.HasVersion(format.Version4) {
+		isVersioned := write.Mutation.Bucket.GetVersioning() == clusterpb.Versioning_VERSIONING_ENABLED
+		return m.hasReplaceableVersion(write.key) && !isVersioned
+	}
+	return m.hasReplaceableVersion(write.key) || m.pending.queues[write.key][0] != write
+}
+
+// abortRestoredWrite does nothing if the write has been decided, or has got another copy since searched was read.
+func (m *Machine) abortRestoredWrite(searched *blobpb.Blob) {
+	write := m.pending.findStaged(searched.GetId().GetWriter(), searched.GetId().GetSequence())
+	if write != nil && !write.Finalized && hasAllCopies(searched.Copies, m.getNewCopies(write.Mutation)) {
+		m.abortStaged(write)
 	}
 }
 

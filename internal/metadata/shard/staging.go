@@ -91,7 +91,8 @@ func (m *Machine) resolveStaged(resolution *metadatapb.Resolution) {
 			m.getWriter(resolution.Writer, true).States[position] = sequenceAborted
 		}
 	case verdict == metadatapb.Verdict_VERDICT_ABORT && !write.Finalized:
-		if hasAllCopies(m.getNewCopies(write.Mutation), resolution.Probed) {
+		isProbeOutdated := write.Restored && len(resolution.Probed) > 0
+		if !isProbeOutdated && hasAllCopies(m.getNewCopies(write.Mutation), resolution.Probed) {
 			m.abortStaged(write)
 		}
 	case write.Index == 0:
