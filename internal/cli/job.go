@@ -96,7 +96,7 @@ func printJobStatus(output io.Writer, status *api.JobStatus) error {
 	}
 	printRow(table, "owner", status.Owner)
 	printRow(table, "image", status.Image)
-	printRow(table, "inputs", fmt.Sprintf("%d: %d succeeded, %d failed", status.InputCount, status.SucceededCount, status.FailedCount))
+	printRow(table, "inputs", fmt.Sprintf("%s: %d succeeded, %d failed", formatInputCount(status), status.SucceededCount, status.FailedCount))
 	if status.HiddenCount > 0 {
 		printRow(table, "hidden", status.HiddenCount)
 	}
@@ -110,6 +110,13 @@ func printJobStatus(output io.Writer, status *api.JobStatus) error {
 		printRow(table, "duration", status.EndedAt.Sub(status.SubmittedAt).Round(time.Millisecond))
 	}
 	return table.Flush()
+}
+
+func formatInputCount(status *api.JobStatus) string {
+	if status.InputCountIsLowerBound {
+		return fmt.Sprintf("%d+", status.InputCount)
+	}
+	return fmt.Sprint(status.InputCount)
 }
 
 func newJobResultsCommand() *cobra.Command {
@@ -161,7 +168,7 @@ func newJobListCommand() *cobra.Command {
 			if len(job.Phases) > 0 {
 				firstCommand = fmt.Sprintf("%.40s", job.Phases[0].Command)
 			}
-			printRow(table, job.ID, job.State, job.Owner, formatTime(job.SubmittedAt), job.InputCount, job.SucceededCount, job.FailedCount, firstCommand)
+			printRow(table, job.ID, job.State, job.Owner, formatTime(job.SubmittedAt), formatInputCount(job), job.SucceededCount, job.FailedCount, firstCommand)
 		}
 		return table.Flush()
 	})

@@ -95,7 +95,7 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 		return err
 	}
 	if abortReason != "" {
-		// The inputs can no longer be counted.
+		// The inputs can no longer be counted, so the count may stay partial.
 		progress.InputCount = max(progress.InputCount, record.Progress.GetInputCount(), counts[0].Succeeded+counts[0].Failed)
 	}
 	markEnded(record, progress, counts)
@@ -117,6 +117,7 @@ func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32
 		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
 		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage, Stderr: progress.Stderr,
 		ReusedCount: progress.ReusedCount, HiddenCount: progress.HiddenCount, CpuUs: progress.CpuUs,
+		IsInputCountPartial: progress.IsInputCountPartial,
 	}
 	hasFailure := false
 	for stage := range uint32(len(record.Plan.Stages)) {

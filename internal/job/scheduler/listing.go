@@ -73,7 +73,10 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 		group.Go(func() error { return r.listShard(groupContext, shard, addPage) })
 	}
 	if err = group.Wait(); err == nil {
-		r.post(r.machine.startHeldTasks)
+		r.post(func() {
+			r.totalInputCount = r.inputCount
+			r.machine.startHeldTasks()
+		})
 		r.markListed()
 	}
 	return err

@@ -77,7 +77,7 @@ type runner struct {
 	stage         uint32
 	// inputCounts are the counts of stage 0, once a later stage has begun.
 	inputCounts stageCounts
-	// inputCount counts the listed inputs. totalInputCount is set only if the listing has paused.
+	// inputCount counts the listed inputs. totalInputCount is 0 until all have been counted.
 	inputCount, totalInputCount int64
 	// hiddenCount is the sum over the shards whose listing has ended.
 	hiddenCount int64
@@ -96,6 +96,9 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.publisher = publish.NewPublisher(objects, claim, r.retryTransient)
 	r.machine.retryCount, r.machine.cpuMicroseconds = claim.Progress.GetRetryCount(), claim.Progress.GetCpuUs()
+	if !claim.Progress.GetIsInputCountPartial() {
+		r.totalInputCount = claim.Progress.GetInputCount()
+	}
 	if claim.CancelRequested {
 		r.cancelTasks()
 	}
@@ -317,7 +320,7 @@ func (r *runner) getProgress() *jobpb.Progress {
 		EndedReducerCount: reducerCounts.succeeded + reducerCounts.failed, FailedReducerCount: reducerCounts.failed, CpuUs: r.machine.cpuMicroseconds,
 		InputCount: max(r.inputCount, r.totalInputCount), SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
 		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, ReusedCount: counts.reused,
-		HiddenCount: r.hiddenCount,
-		Waiting:     cmp.Or(r.listing.waiting, r.machine.describeWaiting(), r.describeQuotaWait(), r.describeInitWait()), Stderr: r.machine.stderr.Summarize(),
+		HiddenCount: r.hiddenCount, IsInputCountPartial: r.totalInputCount == 0,
+		Waiting: cmp.Or(r.listing.waiting, r.machine.describeWaiting(), r.describeQuotaWait(), r.describeInitWait()), Stderr: r.machine.stderr.Summarize(),
 	}
 }

@@ -104,7 +104,7 @@ func (r *runner) writeCheckpoints() error {
 				}
 				record.Progress = &jobpb.Progress{
 					InputCount: progress.InputCount, HiddenCount: progress.HiddenCount, RetryCount: progress.RetryCount,
-					Stage: progress.Stage, CpuUs: cpuTime,
+					Stage: progress.Stage, CpuUs: cpuTime, IsInputCountPartial: progress.IsInputCountPartial,
 				}
 			})
 		}

@@ -3,6 +3,7 @@ package service_test
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -13,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/maintenance/recovery"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
@@ -34,6 +36,29 @@ func TestJobWhosePinsAreLostFails(t *testing.T) {
 	require.Equal(t, api.JobFailed, status.State)
 	require.Contains(t, status.Error, "pinned inputs were lost")
 	require.Equal(t, status.InputCount, status.SucceededCount+status.FailedCount)
+	require.True(t, status.InputCount == 3 || status.InputCountIsLowerBound, "%+v", status)
+}
+
+// The copied record stands for one that a restore has returned to a checkpoint, or to before the first.
+func TestAbortedJobTellsWhetherItsInputCountIsExact(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(3)
+	original := f.submitJob(f.newSpec(mapPhase("cat")))
+	f.waitForEnd(original, api.JobSucceeded)
+	for id, checkpoint := range map[string]*jobpb.Progress{
+		"none": nil, "partial": {InputCount: 2, IsInputCountPartial: true}, "exact": {InputCount: 3},
+	} {
+		plan := f.getRecord(original).Plan
+		plan.Id, plan.SnapshotId = id, id+".lost"
+		record := &jobpb.Record{Plan: plan, State: jobpb.State_STATE_RUNNING, OwnerName: f.user.Name, Progress: checkpoint}
+		require.NoError(t, job.PutRecord(t.Context(), f.objects.Metadata, record))
+		status := f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State.IsFinal() })
+		require.Equal(t, checkpoint.GetInputCount(), status.InputCount, id)
+		require.Equal(t, id != "exact", status.InputCountIsLowerBound, id)
+		require.Error(t, f.jobs.ScanResults(t.Context(), f.user, id, false, func(*api.TaskResult) error { return nil }), id)
+		require.Error(t, f.jobs.WriteOutputs(t.Context(), f.user, id, "", 0, io.Discard), id)
+	}
 }
 
 // EndJobs has the effect of a restore on jobs, and keeps the scheduler's connections and the rows.

@@ -59,7 +59,16 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 			return rpc.Errorf(rpc.Conflict, "stage %d of job %s has %d results, expected %d; %s", stage, id, rowCount, expected, cause)
 		}
 	}
-	return nil
+	return checkInputsAreCounted(record)
+}
+
+// checkInputsAreCounted fails for a job that has ended with an unknown number of inputs that have no result.
+func checkInputsAreCounted(record *jobpb.Record) error {
+	if !job.HasEnded(record) || !record.Progress.GetIsInputCountPartial() {
+		return nil
+	}
+	return rpc.Errorf(rpc.Conflict, "job %s ended before its inputs were counted, so some may have no result; %s",
+		record.Plan.Id, record.Error)
 }
 
 // CheckResultOrder precedes ScanResults for a client that does not detect shifts. Results are in input order and commit in any order,
@@ -163,5 +172,5 @@ func (s *Service) WriteOutputs(
 	if err != nil && !rpc.IsTransient(err) && record.Error != "" {
 		return rpc.Errorf(rpc.Conflict, "%w; the job has failed: %s", err, record.Error)
 	}
-	return err
+	return cmp.Or(err, checkInputsAreCounted(record))
 }

@@ -104,13 +104,14 @@ func (s *Service) countProgress(ctx context.Context, user *clusterpb.User, id st
 	status := s.formatStatus(record)
 	status.SucceededCount, status.FailedCount = counts[0].Succeeded, counts[0].Failed
 	status.Waiting = cmp.Or(job.DescribeSiteOutage(s.objects.Member), "a scheduler is taking over the job")
-	if status.InputCount == 0 {
+	if status.InputCount == 0 || status.InputCountIsLowerBound {
 		inputs, err := s.describeInputs(ctx, record.Plan)
 		if err != nil {
 			// The job may have ended and released its snapshot.
 			return nil, rpc.Errorf(rpc.NotReady, "count the inputs of job %s: %w", id, err)
 		}
 		status.InputCount, status.HiddenCount = inputs.InputCount, inputs.HiddenCount
+		status.InputCountIsLowerBound = false
 	}
 	return status, nil
 }
@@ -143,6 +144,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 	if plan.PublishBucket != nil {
 		status.Publish = jobplan.Location{Bucket: plan.PublishBucket.Name, Key: plan.PublishPrefix}.String()
 	}
+	status.InputCountIsLowerBound = progress.GetIsInputCountPartial()
 	status.CPUSeconds = convertCPUTime(progress.GetCpuUs())
 	status.Inputs, status.OmittedInputCount = plan.ShownInputs, plan.OmittedInputCount
 	status.EndedReducerCount, status.FailedReducerCount = progress.GetEndedReducerCount(), progress.GetFailedReducerCount()
