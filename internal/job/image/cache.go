@@ -75,7 +75,8 @@ type tree struct {
 	// index is nil until the tree has been loaded or unpacked.
 	index *index
 	// watch is nil if the tree's events are not observed.
-	watch *treeWatch
+	watch     *treeWatch
+	structure structureCheck
 }
 
 func newTree(key string) *tree { return &tree{key: key, lock: make(chan struct{}, 1)} }

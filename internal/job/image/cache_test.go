@@ -210,13 +210,21 @@ func TestDamageWithoutAnEventIsFoundInEachFileThatWasOpened(t *testing.T) {
 	require.ErrorIs(t, lease.Verify(t.Context()), ErrDamaged)
 }
 
-func TestFailedTaskMakesTheNodeLookUpEveryEntry(t *testing.T) {
-	f := newFixture(t)
-	lease, _ := f.acquireLease(f.packImage(sampleScript))
-	require.NoError(t, os.Chmod(f.linkOutside(lease, "bin/tool"), 0o400))
-	require.NoError(t, lease.Verify(t.Context()))
-	lease.ReportFailure()
-	require.ErrorIs(t, lease.Verify(t.Context()), ErrDamaged)
+func TestEveryEntryIsLookedUpAfterAFailedTaskAndPeriodically(t *testing.T) {
+	setExpiry := func(lease *Lease, expiry time.Time) {
+		lease.tree.structure.mutex.Lock()
+		defer lease.tree.structure.mutex.Unlock()
+		lease.tree.structure.expiry = expiry
+	}
+	f, expire := newFixture(t), func(lease *Lease) { setExpiry(lease, time.Now()) }
+	for index, trigger := range []func(*Lease){(*Lease).ReportFailure, expire} {
+		lease, _ := f.acquireLease(f.packImage(fmt.Sprint(sampleScript, index)))
+		setExpiry(lease, time.Now().Add(time.Hour))
+		require.NoError(t, os.Chmod(f.linkOutside(lease, "bin/tool"), 0o400))
+		require.NoError(t, lease.Verify(t.Context()))
+		trigger(lease)
+		require.ErrorIs(t, lease.Verify(t.Context()), ErrDamaged)
+	}
 }
 
 func TestEverythingIsVerifiedWithoutCompleteEvents(t *testing.T) {

@@ -33,6 +33,8 @@ func (l *Lease) begin() error {
 	}
 	events := l.cache.watcher.collectEvents(l.tree.watch, noOpens)
 	l.firstEvent = events.nextNumber
+	// This overlaps the first task. Verify repeats it after a failure.
+	go func() { _ = l.verifyStructure(context.Background(), false) }()
 	return events.change
 }
 
@@ -65,16 +67,17 @@ func (l *Lease) findDamage(ctx context.Context) error {
 	if events.change != nil {
 		return events.change
 	}
-	if l.needsStructureScan.Swap(false) || events.areIncomplete {
-		// This opens every file if events were lost, so each counts as opened for all present leases.
-		if err := index.verifyAll(ctx, &l.cache.watcher, l.Directory, events.areIncomplete); err != nil {
-			l.needsStructureScan.Store(true)
+	if events.areIncomplete {
+		// This opens every file, so each counts as opened for all present leases.
+		if err := index.verifyAll(ctx, &l.cache.watcher, l.Directory, true); err != nil {
 			return err
 		}
-		if events.areIncomplete {
-			l.cache.watcher.markVerified(watch, events.nextNumber)
-			return nil
-		}
+		l.cache.watcher.markVerified(watch, events.nextNumber)
+		return nil
+	}
+	// A failure leaves the check expired.
+	if err := l.verifyStructure(ctx, l.needsStructureScan.Swap(false)); err != nil {
+		return err
 	}
 	return index.verifyEntries(ctx, &l.cache.watcher, l.Directory, events.opened, true)
 }
