@@ -101,6 +101,11 @@ A program that seeks a million times therefore loses minutes until its file is k
 `BenchmarkCheck`, in compressed MB/s on one core: CRAM 1,900, zstd 110, gzip and BGZF 52, xz 11, bzip2 3.7.
 `TestCheckAgreesWithTheTools -variants 150` ran 150 truncations and bit flips of each of 12 files against the real programs.
 
+## Several reducers
+
+`--reduce 'wc -l' --reducers 3` succeeded over a truncated gzip object, where one reducer failed (N541). A partition has lines from many objects, so no reducer can check one.
+Refusing all compressed data there would be simpler, but would break jobs that only count or hash intact objects. So the task that partitions keeps a copy if the first bytes have a compressed format, and checks that whole. Other data costs a look at 512 bytes.
+
 ## A task's own files
 
 A script that hides the failure of Python's `gzip` on a file that the task has made still succeeds. Two observations were considered, and neither was built.

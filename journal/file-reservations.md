@@ -49,7 +49,21 @@ so that they all fail as soon as one has written it, instead of one in each roun
 
 A backup is one instant of all shards, but no barrier, so it could fall between two links of a task (N411). The restore drops the reservations, and a later job read a new file with an old index.
 Linking the rest at the restore is no remedy, because no backup retains staged objects, and the restore would have to find each result. So a shard refuses reservations from the beginning of a backup until it learns the snapshot's index,
-and the gateway waits until none is left. If that gateway dies, the first reservation after a minute of the shard's time releases the backup, which can then no longer finish. A restore of only some shards can still separate a task's files.
+and the gateway waits until none is left. If that gateway dies, the first reservation after a minute of the shard's time releases the backup, which can then no longer finish.
+
+## A restore of only some shards
+
+Such a restore can return an index to its earlier version and keep the new BAM, and a later job read both without an error (N540). The restore cannot undo the others: their earlier versions are gone.
+
+| Option | Objection |
+| --- | --- |
+| Fail whenever an input and its sidecar have different provenance | An index that a second job or a client made is the common case. |
+| The same, but only after a restore | It would fail all those pairs for good. |
+| Ask the publishing job's results | The restore may have lost them too, and `job rm` deletes them. |
+| **Each record has a hash of its attempt, and of the keys of its task's other files** | Chosen. It needs no request, and also covers the deletion of a version. |
+
+Two files that name each other and have different attempts prove the fault without a clock. If only one names the other, the other may be a later upload, which the modification times decide.
+A list of all names would be quadratic in 10,000 files, so a record has the 32 nearest, and a task with more adds a hash of its input and phase. A single file costs nothing, and a pair 22 bytes each. Files that version 3 published have no such list.
 
 ## A scheduler that outlives a restore
 

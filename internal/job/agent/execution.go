@@ -86,10 +86,14 @@ func (e *execution) startInput(deliver func(ctx context.Context, commandEnded <-
 func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err error) {
 	result = &jobpb.Result{NodeName: e.agent.self.Name}
 	var partitions *partitioner
+	var compressed *compressedOutput
 	stageOutput := output
 	if count := jobplan.GetPartitionCount(e.plan, e.attempt.task.Stage); count > 1 && e.piece == nil {
 		partitions = newPartitioner(count, e.newSpool())
-		stageOutput = partitions
+		if stageOutput = partitions; !e.plan.AllowDamagedInputs {
+			compressed = &compressedOutput{content: e.newSpool()}
+			stageOutput = io.MultiWriter(partitions, compressed)
+		}
 	}
 	e.stdout.output = stageOutput
 	observed := &e.observed
@@ -98,6 +102,9 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	e.finishInputs()
 	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
 		observed.RefusedOutput = jobplan.NewFailure(api.LineTooLong, "%v", partitions.err)
+	}
+	if compressed != nil && observed.IsSuccess() {
+		observed.RefusedOutput, observed.Fault = compressed.findDamage(e.attempt.ctx)
 	}
 	if partitions != nil && observed.IsSuccess() {
 		result.PartitionSizes, observed.Fault = partitions.writePartitions(output)
@@ -258,7 +265,7 @@ func copyFile(file sandbox.File, output io.Writer) error {
 func (e *execution) startReduceInput() (io.Reader, *inputcheck.Stream) {
 	task := &e.attempt.task
 	selection := shuffle.StageRange{Plan: e.plan, Stage: task.Stage - 1, Partition: task.Reducer, RowCount: task.UpstreamCount}
-	// A partition of several has lines, not files.
+	// A partition of several has lines, not files. See compressedOutput.
 	if jobplan.GetPartitionCount(e.plan, selection.Stage) == 1 && e.agent.config.Simulator == nil {
 		selection.Check = e.newStdinCheck()
 	}

@@ -155,5 +155,8 @@ func BuildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 			task.Failure = NewFailure(api.InputNotFound, "sidecar %s did not exist when the job started", FormatURL(plan, sidecar.BucketId, sidecar.Key))
 		}
 	}
+	for _, task := range tasks[:len(inputs)] {
+		checkTaskSiblings(plan, task)
+	}
 	return tasks[:len(inputs)], err
 }

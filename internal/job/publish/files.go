@@ -297,6 +297,9 @@ func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.P
 		return nil, err
 	}
 	inputs, err := jobplan.GetPinnedObjects(ctx, objects.Metadata, plan, keys...)
+	if err := jobplan.CheckSiblings(plan, inputs); err != nil {
+		return nil, fmt.Errorf("%w: %w", shuffle.ErrUnavailable, err)
+	}
 	for _, input := range inputs {
 		if input.Object == nil {
 			return nil, fmt.Errorf("snapshot %s lacks %s", plan.SnapshotId, jobplan.FormatURL(plan, input.BucketId, input.Key))

@@ -93,6 +93,8 @@ type targetFile struct {
 	// condition and attributes are set by checkTarget.
 	condition  *metadatapb.Condition
 	attributes *metadatapb.Attributes
+	// siblings is set by reserveKeys.
+	siblings *metadatapb.Siblings
 }
 
 // isStaged is false for a file that was reused in place.

@@ -110,13 +110,16 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 	if len(files) == 0 {
 		return nil
 	}
+	for _, publication := range publications {
+		publication.describeSiblings()
+	}
 	batch, bucket := p.newFileBatch(files)
 	// All files of a task have one time, so no index is older than its data.
 	modifiedUnixMs := time.Now().UnixMilli()
 	for index, file := range files {
 		staged := batch.Files[index]
 		staged.Condition, staged.Attributes, staged.ModifiedUnixMs = file.condition, file.attributes, modifiedUnixMs
-		file.publication.mayHaveReservations = true
+		staged.Siblings, file.publication.mayHaveReservations = file.siblings, true
 	}
 	// The bucket may have asked for more copies since a file was staged, and its audit does not cover staged files.
 	clusterMap := p.objects.Member.GetMap()

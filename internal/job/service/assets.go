@@ -131,6 +131,9 @@ func (s *Service) summarizeAssets(ctx context.Context, plan *jobpb.Plan, assets 
 	if err != nil {
 		return err
 	}
+	if err := jobplan.CheckSiblings(plan, pinned); err != nil {
+		return rpc.Errorf(rpc.Invalid, "%w", err)
+	}
 	for _, a := range assets {
 		files := pinned[:len(a.keys)]
 		pinned = pinned[len(a.keys):]

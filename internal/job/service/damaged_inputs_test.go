@@ -33,7 +33,7 @@ func (f *fixture) requireDamage(spec api.JobSpec, name string) string {
 	_, results := f.waitForEnd(id, api.JobFailed)
 	var messages []string
 	for _, result := range results {
-		if result.Error != nil {
+		if result.Error != nil && result.Error.Code != api.UpstreamFailed {
 			messages = append(messages, result.Error.Message)
 		}
 	}

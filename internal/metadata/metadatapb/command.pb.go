@@ -2072,6 +2072,7 @@ type StagedFile struct {
 	Condition      *Condition  `protobuf:"bytes,3,opt,name=condition,proto3" json:"condition,omitempty"`
 	Attributes     *Attributes `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	ModifiedUnixMs int64       `protobuf:"varint,5,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
+	Siblings       *Siblings   `protobuf:"bytes,6,opt,name=siblings,proto3" json:"siblings,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2139,6 +2140,13 @@ func (x *StagedFile) GetModifiedUnixMs() int64 {
 		return x.ModifiedUnixMs
 	}
 	return 0
+}
+
+func (x *StagedFile) GetSiblings() *Siblings {
+	if x != nil {
+		return x.Siblings
+	}
+	return nil
 }
 
 type SetTags struct {
@@ -3455,7 +3463,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x05files\x18\x06 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x12&\n" +
 	"\x0fwaits_for_holds\x18\a \x01(\bR\rwaitsForHolds\x12$\n" +
 	"\x0emin_copy_count\x18\b \x01(\rR\fminCopyCount\x124\n" +
-	"\x16deletes_staged_objects\x18\t \x01(\bR\x14deletesStagedObjects\"\xcf\x01\n" +
+	"\x16deletes_staged_objects\x18\t \x01(\bR\x14deletesStagedObjects\"\x86\x02\n" +
 	"\n" +
 	"StagedFile\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -3464,7 +3472,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x04 \x01(\v2\x1b.mobula.metadata.AttributesR\n" +
 	"attributes\x12(\n" +
-	"\x10modified_unix_ms\x18\x05 \x01(\x03R\x0emodifiedUnixMs\"e\n" +
+	"\x10modified_unix_ms\x18\x05 \x01(\x03R\x0emodifiedUnixMs\x125\n" +
+	"\bsiblings\x18\x06 \x01(\v2\x19.mobula.metadata.SiblingsR\bsiblings\"e\n" +
 	"\aSetTags\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.mobula.metadata.PairR\x04tags\x12\x1d\n" +
@@ -3661,11 +3670,12 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*blobpb.Blob)(nil),         // 46: mobula.blob.Blob
 	(*blobpb.WriteID)(nil),      // 47: mobula.blob.WriteID
 	(*Attributes)(nil),          // 48: mobula.metadata.Attributes
-	(*Pair)(nil),                // 49: mobula.metadata.Pair
-	(*Part)(nil),                // 50: mobula.metadata.Part
-	(*NamedKey)(nil),            // 51: mobula.metadata.NamedKey
-	(*Selector)(nil),            // 52: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 53: mobula.metadata.SuffixRule
+	(*Siblings)(nil),            // 49: mobula.metadata.Siblings
+	(*Pair)(nil),                // 50: mobula.metadata.Pair
+	(*Part)(nil),                // 51: mobula.metadata.Part
+	(*NamedKey)(nil),            // 52: mobula.metadata.NamedKey
+	(*Selector)(nil),            // 53: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 54: mobula.metadata.SuffixRule
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
@@ -3714,32 +3724,33 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	18, // 43: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
 	42, // 44: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
 	48, // 45: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
-	49, // 46: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	37, // 47: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	22, // 48: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	50, // 49: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	47, // 50: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	24, // 51: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	41, // 52: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	42, // 53: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	51, // 54: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	52, // 55: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	51, // 56: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	53, // 57: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	46, // 58: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	36, // 59: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	36, // 60: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 61: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	41, // 62: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	31, // 63: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 64: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	32, // 65: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 66: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	67, // [67:67] is the sub-list for method output_type
-	67, // [67:67] is the sub-list for method input_type
-	67, // [67:67] is the sub-list for extension type_name
-	67, // [67:67] is the sub-list for extension extendee
-	0,  // [0:67] is the sub-list for field type_name
+	49, // 46: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
+	50, // 47: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	37, // 48: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	22, // 49: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	51, // 50: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	47, // 51: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	24, // 52: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	41, // 53: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	42, // 54: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	52, // 55: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	53, // 56: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	52, // 57: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	54, // 58: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	46, // 59: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	36, // 60: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	36, // 61: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 62: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	41, // 63: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	31, // 64: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 65: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	32, // 66: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 67: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	68, // [68:68] is the sub-list for method output_type
+	68, // [68:68] is the sub-list for method input_type
+	68, // [68:68] is the sub-list for extension type_name
+	68, // [68:68] is the sub-list for extension extendee
+	0,  // [0:68] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }

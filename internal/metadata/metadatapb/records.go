@@ -34,10 +34,13 @@ func (o *Object) DescribeInput() (url, version string) {
 	return "s3://" + o.Key[start:end], formatWriteID(origin.InputId)
 }
 
-// StripForTask clears the fields that tasks do not use, since a scheduler receives and holds a million of them.
+// StripForTask clears the fields that tasks do not need, since a scheduler receives and holds a million of them.
 func (p *PinnedObject) StripForTask() *PinnedObject {
 	if object := p.Object; object != nil {
-		*object = Object{Blob: object.Blob, Md5: object.Md5, PartCount: object.PartCount, ModifiedUnixMs: object.ModifiedUnixMs}
+		*object = Object{
+			Blob: object.Blob, Md5: object.Md5, PartCount: object.PartCount, ModifiedUnixMs: object.ModifiedUnixMs,
+			Siblings: object.Siblings,
+		}
 	}
 	return p
 }

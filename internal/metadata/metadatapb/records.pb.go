@@ -429,7 +429,9 @@ type Object struct {
 	// When the version last stopped being current. Zero while it is current.
 	NoncurrentUnixMs int64 `protobuf:"varint,23,opt,name=noncurrent_unix_ms,json=noncurrentUnixMs,proto3" json:"noncurrent_unix_ms,omitempty"`
 	// The index at which the version was written, once it has become current again. Since format version 4.
-	FirstIndex    uint64 `protobuf:"varint,100,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	FirstIndex uint64 `protobuf:"varint,100,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// Set for a named file of a task that published several. Since format version 4.
+	Siblings      *Siblings `protobuf:"bytes,24,opt,name=siblings,proto3" json:"siblings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -569,6 +571,77 @@ func (x *Object) GetFirstIndex() uint64 {
 	return 0
 }
 
+func (x *Object) GetSiblings() *Siblings {
+	if x != nil {
+		return x.Siblings
+	}
+	return nil
+}
+
+// Siblings describes the other files that a task published at the same instant.
+type Siblings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Equal in all files of the task, and in no others.
+	AttemptHash uint64 `protobuf:"fixed64,1,opt,name=attempt_hash,json=attemptHash,proto3" json:"attempt_hash,omitempty"`
+	// Of the bucket and key of the files that are nearest in the order of names. See ComputeKeyHash.
+	KeyHashes []uint64 `protobuf:"fixed64,2,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
+	// Zero if key_hashes has all files. Otherwise it covers the task's input and phase, in any job.
+	TaskHash      uint64 `protobuf:"fixed64,3,opt,name=task_hash,json=taskHash,proto3" json:"task_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Siblings) Reset() {
+	*x = Siblings{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Siblings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Siblings) ProtoMessage() {}
+
+func (x *Siblings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Siblings.ProtoReflect.Descriptor instead.
+func (*Siblings) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Siblings) GetAttemptHash() uint64 {
+	if x != nil {
+		return x.AttemptHash
+	}
+	return 0
+}
+
+func (x *Siblings) GetKeyHashes() []uint64 {
+	if x != nil {
+		return x.KeyHashes
+	}
+	return nil
+}
+
+func (x *Siblings) GetTaskHash() uint64 {
+	if x != nil {
+		return x.TaskHash
+	}
+	return 0
+}
+
 type PartRun struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Size          int64                  `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
@@ -579,7 +652,7 @@ type PartRun struct {
 
 func (x *PartRun) Reset() {
 	*x = PartRun{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +664,7 @@ func (x *PartRun) String() string {
 func (*PartRun) ProtoMessage() {}
 
 func (x *PartRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +677,7 @@ func (x *PartRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
 func (*PartRun) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PartRun) GetSize() int64 {
@@ -647,7 +720,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +732,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +745,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Condition) GetMustNotExist() bool {
@@ -754,7 +827,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +839,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +852,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Upload) GetKey() string {
@@ -834,7 +907,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +919,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +932,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -930,7 +1003,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +1015,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1028,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Selector) GetBucket() *BucketRef {
@@ -1011,7 +1084,7 @@ type MatchRules struct {
 
 func (x *MatchRules) Reset() {
 	*x = MatchRules{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1096,7 @@ func (x *MatchRules) String() string {
 func (*MatchRules) ProtoMessage() {}
 
 func (x *MatchRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,7 +1109,7 @@ func (x *MatchRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchRules.ProtoReflect.Descriptor instead.
 func (*MatchRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MatchRules) GetDotElementCount() uint32 {
@@ -1064,7 +1137,7 @@ type SuffixRule struct {
 
 func (x *SuffixRule) Reset() {
 	*x = SuffixRule{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1149,7 @@ func (x *SuffixRule) String() string {
 func (*SuffixRule) ProtoMessage() {}
 
 func (x *SuffixRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1162,7 @@ func (x *SuffixRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixRule.ProtoReflect.Descriptor instead.
 func (*SuffixRule) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SuffixRule) GetOldSuffix() string {
@@ -1123,7 +1196,7 @@ type NamedKey struct {
 
 func (x *NamedKey) Reset() {
 	*x = NamedKey{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1208,7 @@ func (x *NamedKey) String() string {
 func (*NamedKey) ProtoMessage() {}
 
 func (x *NamedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1221,7 @@ func (x *NamedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedKey.ProtoReflect.Descriptor instead.
 func (*NamedKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NamedKey) GetBucket() *BucketRef {
@@ -1201,7 +1274,7 @@ type PinnedObject struct {
 
 func (x *PinnedObject) Reset() {
 	*x = PinnedObject{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1286,7 @@ func (x *PinnedObject) String() string {
 func (*PinnedObject) ProtoMessage() {}
 
 func (x *PinnedObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1299,7 @@ func (x *PinnedObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedObject.ProtoReflect.Descriptor instead.
 func (*PinnedObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PinnedObject) GetBucketId() uint64 {
@@ -1278,7 +1351,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1290,7 +1363,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1303,7 +1376,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Job) GetId() string {
@@ -1383,7 +1456,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1468,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1481,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskResult) GetJobId() string {
@@ -1501,7 +1574,7 @@ type OutputRange struct {
 
 func (x *OutputRange) Reset() {
 	*x = OutputRange{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1586,7 @@ func (x *OutputRange) String() string {
 func (*OutputRange) ProtoMessage() {}
 
 func (x *OutputRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1599,7 @@ func (x *OutputRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
 func (*OutputRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *OutputRange) GetOffset() int64 {
@@ -1563,7 +1636,7 @@ type OutputNaming struct {
 
 func (x *OutputNaming) Reset() {
 	*x = OutputNaming{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1648,7 @@ func (x *OutputNaming) String() string {
 func (*OutputNaming) ProtoMessage() {}
 
 func (x *OutputNaming) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1661,7 @@ func (x *OutputNaming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputNaming.ProtoReflect.Descriptor instead.
 func (*OutputNaming) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutputNaming) GetBucketId() uint64 {
@@ -1653,7 +1726,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x12;\n" +
 	"\n" +
 	"provenance\x18\x04 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
-	"provenance\"\xad\x04\n" +
+	"provenance\"\xe4\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
@@ -1674,7 +1747,13 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\rdelete_marker\x18\x16 \x01(\bR\fdeleteMarker\x12,\n" +
 	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\x12\x1f\n" +
 	"\vfirst_index\x18d \x01(\x04R\n" +
-	"firstIndex\"3\n" +
+	"firstIndex\x125\n" +
+	"\bsiblings\x18\x18 \x01(\v2\x19.mobula.metadata.SiblingsR\bsiblings\"i\n" +
+	"\bSiblings\x12!\n" +
+	"\fattempt_hash\x18\x01 \x01(\x06R\vattemptHash\x12\x1d\n" +
+	"\n" +
+	"key_hashes\x18\x02 \x03(\x06R\tkeyHashes\x12\x1b\n" +
+	"\ttask_hash\x18\x03 \x01(\x06R\btaskHash\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\rR\x05count\"\xea\x02\n" +
@@ -1784,7 +1863,7 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_records_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*BucketRef)(nil),         // 0: mobula.metadata.BucketRef
 	(*Pair)(nil),              // 1: mobula.metadata.Pair
@@ -1792,50 +1871,52 @@ var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*Provenance)(nil),        // 3: mobula.metadata.Provenance
 	(*Attributes)(nil),        // 4: mobula.metadata.Attributes
 	(*Object)(nil),            // 5: mobula.metadata.Object
-	(*PartRun)(nil),           // 6: mobula.metadata.PartRun
-	(*Condition)(nil),         // 7: mobula.metadata.Condition
-	(*Upload)(nil),            // 8: mobula.metadata.Upload
-	(*Part)(nil),              // 9: mobula.metadata.Part
-	(*Selector)(nil),          // 10: mobula.metadata.Selector
-	(*MatchRules)(nil),        // 11: mobula.metadata.MatchRules
-	(*SuffixRule)(nil),        // 12: mobula.metadata.SuffixRule
-	(*NamedKey)(nil),          // 13: mobula.metadata.NamedKey
-	(*PinnedObject)(nil),      // 14: mobula.metadata.PinnedObject
-	(*Job)(nil),               // 15: mobula.metadata.Job
-	(*TaskResult)(nil),        // 16: mobula.metadata.TaskResult
-	(*OutputRange)(nil),       // 17: mobula.metadata.OutputRange
-	(*OutputNaming)(nil),      // 18: mobula.metadata.OutputNaming
-	(clusterpb.Versioning)(0), // 19: mobula.cluster.Versioning
-	(*blobpb.WriteID)(nil),    // 20: mobula.blob.WriteID
-	(*blobpb.Blob)(nil),       // 21: mobula.blob.Blob
+	(*Siblings)(nil),          // 6: mobula.metadata.Siblings
+	(*PartRun)(nil),           // 7: mobula.metadata.PartRun
+	(*Condition)(nil),         // 8: mobula.metadata.Condition
+	(*Upload)(nil),            // 9: mobula.metadata.Upload
+	(*Part)(nil),              // 10: mobula.metadata.Part
+	(*Selector)(nil),          // 11: mobula.metadata.Selector
+	(*MatchRules)(nil),        // 12: mobula.metadata.MatchRules
+	(*SuffixRule)(nil),        // 13: mobula.metadata.SuffixRule
+	(*NamedKey)(nil),          // 14: mobula.metadata.NamedKey
+	(*PinnedObject)(nil),      // 15: mobula.metadata.PinnedObject
+	(*Job)(nil),               // 16: mobula.metadata.Job
+	(*TaskResult)(nil),        // 17: mobula.metadata.TaskResult
+	(*OutputRange)(nil),       // 18: mobula.metadata.OutputRange
+	(*OutputNaming)(nil),      // 19: mobula.metadata.OutputNaming
+	(clusterpb.Versioning)(0), // 20: mobula.cluster.Versioning
+	(*blobpb.WriteID)(nil),    // 21: mobula.blob.WriteID
+	(*blobpb.Blob)(nil),       // 22: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	19, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
-	20, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
+	20, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
+	21, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
 	1,  // 2: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
 	1,  // 3: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
 	2,  // 4: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
 	3,  // 5: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
-	21, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
+	22, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
 	4,  // 7: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
-	6,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
-	20, // 9: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
-	4,  // 10: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
-	4,  // 11: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	21, // 12: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
-	2,  // 13: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
-	0,  // 14: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
-	11, // 15: mobula.metadata.Selector.rules:type_name -> mobula.metadata.MatchRules
-	0,  // 16: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
-	5,  // 17: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	20, // 18: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 19: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	17, // 20: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	7,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
+	6,  // 9: mobula.metadata.Object.siblings:type_name -> mobula.metadata.Siblings
+	21, // 10: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
+	4,  // 11: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
+	4,  // 12: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
+	22, // 13: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	2,  // 14: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
+	0,  // 15: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
+	12, // 16: mobula.metadata.Selector.rules:type_name -> mobula.metadata.MatchRules
+	0,  // 17: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
+	5,  // 18: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
+	21, // 19: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	5,  // 20: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	18, // 21: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }
@@ -1849,7 +1930,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

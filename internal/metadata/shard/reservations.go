@@ -199,6 +199,7 @@ func (m *Machine) renameStagedObject(
 	m.replaceObject(bucket, key, current, &metadatapb.Object{
 		Key: file.Key, Blob: staged.Blob, Md5: staged.Md5, PartCount: staged.PartCount, PartRuns: staged.PartRuns,
 		ModifiedUnixMs: max(file.ModifiedUnixMs, m.header.ClockUnixMs), Attributes: file.Attributes,
+		Siblings: file.Siblings,
 	})
 	return true
 }

@@ -1,0 +1,87 @@
+package plan
+
+// A task publishes its files at one instant, but a restore of some shards, or the deletion of a version, can undo only
+// some of them. So each file names its siblings, and a job that reads two of them together checks that it has both from
+// one attempt. See journal/file-reservations.md.
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+// ComputeKeyHash returns an element of Siblings.KeyHashes. The value is stored.
+func ComputeKeyHash(bucketID uint64, key string) uint64 {
+	return checksum.Compute(append(binary.BigEndian.AppendUint64(nil, bucketID), key...))
+}
+
+func hasSiblings(pinned *metadatapb.PinnedObject) bool {
+	return pinned.GetObject().GetSiblings() != nil
+}
+
+// CheckSiblings fails if one of objects has lost the version that a task published together with another of them.
+// An object that was written later is no such case.
+func CheckSiblings(plan *jobpb.Plan, objects []*metadatapb.PinnedObject) error {
+	if len(objects) < 2 || !slices.ContainsFunc(objects, hasSiblings) {
+		return nil
+	}
+	byKeyHash := make(map[uint64]*metadatapb.PinnedObject, len(objects))
+	for _, pinned := range objects {
+		byKeyHash[ComputeKeyHash(pinned.BucketId, pinned.Key)] = pinned
+	}
+	for _, pinned := range objects {
+		for _, hash := range pinned.GetObject().GetSiblings().GetKeyHashes() {
+			if other := byKeyHash[hash]; isOutdatedSibling(pinned, other) {
+				return newSiblingError(plan, pinned, other)
+			}
+		}
+	}
+	return nil
+}
+
+// isOutdatedSibling takes an object whose task has published the key of other too.
+func isOutdatedSibling(pinned, other *metadatapb.PinnedObject) bool {
+	siblings := other.GetObject().GetSiblings()
+	if other.GetObject() == nil || siblings.GetAttemptHash() == pinned.Object.Siblings.AttemptHash {
+		return false
+	}
+	// If both tasks wrote both keys, the later one has lost a file, whatever the clocks say.
+	return slices.Contains(siblings.GetKeyHashes(), ComputeKeyHash(pinned.BucketId, pinned.Key)) ||
+		other.Object.ModifiedUnixMs < pinned.Object.ModifiedUnixMs
+}
+
+func newSiblingError(plan *jobpb.Plan, first, second *metadatapb.PinnedObject) error {
+	return fmt.Errorf("a task published %s and %s together, but one of them has returned to an earlier version, "+
+		"as after a restore of some shards; publish both again with --overwrite",
+		FormatURL(plan, first.BucketId, first.Key), FormatURL(plan, second.BucketId, second.Key))
+}
+
+// checkTaskSiblings fails a task whose input and sidecars do not belong together, and then drops their siblings.
+func checkTaskSiblings(plan *jobpb.Plan, task *jobpb.Task) {
+	if !hasSiblings(task.Input) && !slices.ContainsFunc(task.Sidecars, hasSiblings) {
+		return
+	}
+	objects := append([]*metadatapb.PinnedObject{task.Input}, task.Sidecars...)
+	err := CheckSiblings(plan, objects)
+	// A task with many files lists only some. Two attempts of such a task are taken to write the same names.
+	own := task.Input.GetObject().GetSiblings()
+	for _, sidecar := range task.Sidecars {
+		other := sidecar.GetObject().GetSiblings()
+		if own.GetTaskHash() != 0 && own.TaskHash == other.GetTaskHash() && own.AttemptHash != other.AttemptHash {
+			err = newSiblingError(plan, task.Input, sidecar)
+		}
+	}
+	if err != nil && task.Failure == nil {
+		task.Failure = NewFailure(api.InputUnavailable, "%v", err)
+	}
+	for _, pinned := range objects {
+		if pinned.Object != nil {
+			pinned.Object.Siblings = nil
+		}
+	}
+}
