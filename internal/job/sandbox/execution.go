@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 )
 
@@ -211,6 +212,13 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 	return reply, nil
 }
 
+// killForTracer ends a task that could otherwise compute a wrong result.
+func (e *Execution) killForTracer() {
+	e.limitFailure = newFailure(api.NonZeroExit, "%v", e.tracer.Err)
+	e.limitFailure.ExitCode = taskenv.SignalStatusBase + int32(unix.SIGKILL)
+	signalAll(unix.SIGKILL)
+}
+
 // abortForRerun voids a provisional execution, and kills its processes.
 func (e *Execution) abortForRerun() {
 	e.needsRerun = true
@@ -219,6 +227,7 @@ func (e *Execution) abortForRerun() {
 
 func (e *Execution) enforceLimits() (err error) {
 	failure, err := e.watchdog.check()
+	e.setThrottled(e.watchdog.cpuDebt > cpuBurst && len(e.processes) > 0)
 	if failure == nil && e.hasNewProcesses {
 		failure = e.checkFreeSpace()
 	}

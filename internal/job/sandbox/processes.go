@@ -80,7 +80,7 @@ func (e *Execution) hasRunningStage() bool {
 
 func (e *Execution) waitForProcesses() error {
 	defer e.feeder.close()
-	defer e.watchdog.resumeProcesses()
+	defer e.setThrottled(false)
 	if e.hasUnreadEvents = e.hasNewProcesses; e.hasNewProcesses {
 		e.events.notifier.Enable()
 		defer e.events.notifier.Disable()
@@ -178,14 +178,16 @@ func (e *Execution) reapChildren() (hasChildren bool, err error) {
 	for range maxEventsPerRound {
 		var status unix.WaitStatus
 		var usage unix.Rusage
-		pid, err := unix.Wait4(-1, &status, unix.WNOHANG|unix.WALL, &usage)
+		pid, err := e.tracer.Wait(&status, &usage)
 		if e.hasUnreadEvents = pid > 0; errors.Is(err, unix.ECHILD) {
 			return false, nil
 		} else if pid <= 0 {
 			return true, err
 		}
 		if e.readRecords(); e.tracer != nil {
-			e.tracer.HandleStatus(pid, status)
+			if e.tracer.HandleStatus(pid, status); e.tracer.Err != nil && e.limitFailure == nil {
+				e.killForTracer()
+			}
 		}
 		if !status.Stopped() {
 			e.forgetResident(pid)

@@ -34,10 +34,10 @@ type watchdog struct {
 	minInterval      time.Duration
 
 	// cpuDebt is the CPU time used beyond the limit's rate, as of lastCheck.
-	cpuDebt   time.Duration
-	cpuTime   time.Duration
-	lastCheck time.Time
-	isStopped bool
+	cpuDebt     time.Duration
+	cpuTime     time.Duration
+	lastCheck   time.Time
+	isThrottled bool
 
 	peakMemoryBytes int64
 	transit         transitMeter
@@ -107,7 +107,7 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 		if usage.exceedsMemory(setup.MemoryLimitBytes+w.runner.getResidentBytes(), workspace.measureSharedMemory()) {
 			return newMemoryFailure(setup.MemoryLimitBytes), nil
 		}
-		w.throttleCPU(usage.cpuTime + getCPUTime(unix.RUSAGE_CHILDREN))
+		w.updateCPUDebt(usage.cpuTime + getCPUTime(unix.RUSAGE_CHILDREN))
 		usage.lowerAutogroups()
 	}
 
@@ -125,24 +125,32 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 	return nil, nil
 }
 
-// throttleCPU stops the task's processes while they are ahead of the CPU limit's rate.
-func (w *watchdog) throttleCPU(cpuTime time.Duration) {
+func (w *watchdog) updateCPUDebt(cpuTime time.Duration) {
 	now := time.Now()
 	allowance := time.Duration(float64(now.Sub(w.lastCheck)) * min(w.runner.setup.CpuLimit, hardThreadLimit))
 	w.cpuDebt = max(w.cpuDebt+cpuTime-w.cpuTime-allowance, -cpuBurst)
 	w.cpuTime, w.lastCheck = cpuTime, now
-	if w.cpuDebt > cpuBurst {
-		signalAll(unix.SIGSTOP)
-		w.isStopped = true
-	} else {
-		w.resumeProcesses()
-	}
 }
 
-func (w *watchdog) resumeProcesses() {
-	if w.isStopped {
-		signalAll(unix.SIGCONT)
-		w.isStopped = false
+// setThrottled pauses the task's processes, which are ahead of the CPU limit's rate, or resumes them.
+func (e *Execution) setThrottled(isThrottled bool) {
+	if isThrottled == e.watchdog.isThrottled {
+		return
+	}
+	e.watchdog.isThrottled = isThrottled
+	signal := unix.SIGCONT
+	if isThrottled {
+		signal = unix.SIGSTOP
+		// No tracer would complete a call of a resident that the signal cuts short.
+		e.needsRerun = e.needsRerun || e.getAwaitedSocket() >= 0
+	}
+	if e.request.Shell != nil {
+		signalAll(signal)
+	} else if e.tracer != nil {
+		e.tracer.SetPaused(isThrottled)
+	}
+	for _, s := range e.residents {
+		_ = unix.Kill(s.pid, signal)
 	}
 }
 

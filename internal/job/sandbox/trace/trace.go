@@ -6,10 +6,8 @@
 package trace
 
 import (
+	"cmp"
 	"fmt"
-	"os"
-	"strconv"
-	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -50,20 +48,33 @@ type SyscallObserver interface {
 type Tracer struct {
 	// Syscalls is optional, and is set before Attach.
 	Syscalls SyscallObserver
+	// Err is set if a tracee could compute another result than without a tracer. The caller must then kill all of them.
+	Err error
 
 	observer Observer
 	key      uint64
 	threads  map[int]*thread
+	// hasThreads is set once any process has had a second thread.
+	hasThreads, isPaused bool
 }
 
 type thread struct {
+	tracee
 	// pid is the ID of the thread group.
 	pid int
 	// precedesForkEvent is set if the thread's first stop was reported before the fork event of its creator.
 	precedesForkEvent bool
 	// isInspected is set in the group's leader.
 	isInspected, hasEnded bool
-	shortWrite            *shortWrite
+	// isInterrupted is set from PTRACE_INTERRUPT until the next stop.
+	isInterrupted bool
+	// resumeRequest is not 0 while the thread is held in a stop that has been handled.
+	resumeRequest int
+	resumeSignal  unix.Signal
+
+	continuation *continuation
+	// handledRegisters are those of the latest call that a handler has interrupted. They recur after rt_sigreturn.
+	handledRegisters registers
 }
 
 // NewTracer returns a tracer that passes key as the fifth argument of each ptrace call, which a seccomp filter can check.
@@ -77,10 +88,13 @@ func (t *Tracer) Attach(pid int) error {
 	if t.Syscalls != nil {
 		options |= unix.PTRACE_O_TRACESECCOMP
 	}
-	if _, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_SEIZE, uintptr(pid), 0, options, uintptr(t.key), 0); errno != 0 {
+	attached := &thread{tracee: tracee{pid, t.key}, pid: pid}
+	if errno := attached.sendRequest(unix.PTRACE_SEIZE, options); errno != 0 {
 		return fmt.Errorf("trace process %d: %w", pid, errno)
 	}
-	t.threads[pid] = &thread{pid: pid}
+	if t.threads[pid] = attached; t.isPaused {
+		attached.interrupt()
+	}
 	return nil
 }
 
@@ -109,34 +123,37 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 	if known := t.threads[threadID]; known == nil || known.hasEnded {
 		t.addThread(threadID, 0).precedesForkEvent = true
 	}
-	pid, request, signal := t.threads[threadID].pid, unix.PTRACE_CONT, unix.Signal(0)
-	if t.threads[threadID].shortWrite != nil && status>>16 != unix.PTRACE_EVENT_EXEC {
-		t.advanceShortWrite(threadID, status.StopSignal() == syscallStopSignal)
-	}
-	switch event := int(status >> 16); event {
+	stopped, event := t.threads[threadID], int(status>>16)
+	pid, request, signal := stopped.pid, unix.PTRACE_CONT, unix.Signal(0)
+	wasInterrupted := stopped.isInterrupted
+	stopped.isInterrupted = false
+	switch event {
 	case 0:
 		if status.StopSignal() != syscallStopSignal {
 			signal = status.StopSignal()
-			t.continueShortWrite(threadID, signal)
+			t.Err = cmp.Or(t.Err, stopped.handleInterruption(signal), t.checkSignalReceiver(stopped, signal))
+		} else if stopped.continuation != nil {
+			stopped.handleSyscallStop()
 		}
 	case unix.PTRACE_EVENT_STOP:
 		if status.StopSignal() != unix.SIGTRAP {
 			request = unix.PTRACE_LISTEN // The process stays stopped until SIGCONT.
-		} else {
-			t.continueShortWrite(threadID, 0)
 		}
+		t.Err = cmp.Or(t.Err, stopped.handleInterruption(0))
 	case unix.PTRACE_EVENT_FORK, unix.PTRACE_EVENT_VFORK:
-		t.handleFork(t.getEventMessage(threadID), pid)
+		t.handleFork(stopped.getEventMessage(), pid)
 	case unix.PTRACE_EVENT_CLONE:
-		t.handleFork(t.getEventMessage(threadID), 0)
+		t.handleFork(stopped.getEventMessage(), 0)
 	case unix.PTRACE_EVENT_SECCOMP:
-		t.handleSyscall(pid, threadID)
+		if t.handleSyscall(stopped); wasInterrupted {
+			stopped.interrupt() // Any stop cancels the request, but its wake-up would still shorten the call.
+		}
 	case unix.PTRACE_EVENT_EXEC:
 		// A thread that calls execve takes the ID of its leader.
-		if formerID := t.getEventMessage(threadID); formerID != threadID {
+		if formerID := stopped.getEventMessage(); formerID != threadID {
 			delete(t.threads, formerID)
 		}
-		t.threads[threadID].isInspected, t.threads[threadID].shortWrite = false, nil
+		stopped.isInspected, stopped.continuation = false, nil
 		if t.observer.InspectStart(pid, newProcess(pid, threadID)); t.Syscalls != nil {
 			t.Syscalls.InspectExec(pid)
 		}
@@ -144,38 +161,32 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 		if t.Syscalls != nil {
 			t.Syscalls.InspectExit(pid, threadID)
 		}
-		exitStatus := unix.WaitStatus(t.getEventMessage(threadID))
+		exitStatus := unix.WaitStatus(stopped.getEventMessage())
 		if leader := t.threads[pid]; exitStatus != 0 && leader != nil && !leader.isInspected {
 			leader.isInspected = true
 			t.observer.InspectFailure(pid, newProcess(pid, threadID), exitStatus)
 		}
 	}
-	if t.threads[threadID].shortWrite != nil {
+	if stopped.continuation != nil && request == unix.PTRACE_CONT {
 		request = unix.PTRACE_SYSCALL
 	}
-	// This fails only if SIGKILL has already resumed the tracee.
-	_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, uintptr(request), uintptr(threadID), 0, uintptr(signal), uintptr(t.key), 0)
+	stopped.resumeRequest, stopped.resumeSignal = request, signal
+	if !t.isPaused || event == unix.PTRACE_EVENT_EXIT {
+		stopped.resume()
+	}
 }
 
-func (t *Tracer) handleSyscall(pid, threadID int) {
+func (t *Tracer) handleSyscall(stopped *thread) {
 	// This is the kernel's struct ptrace_syscall_info.
 	var info struct {
 		_         [3]uint64
 		number    uint64
 		arguments [6]uint64
 	}
-	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GET_SYSCALL_INFO,
-		uintptr(threadID), unsafe.Sizeof(info), uintptr(unsafe.Pointer(&info)), uintptr(t.key), 0)
-	if errno == 0 { // Otherwise SIGKILL has resumed the tracee, which skips the call.
-		t.Syscalls.InspectSyscall(pid, threadID, uint32(info.number), info.arguments)
+	// After SIGKILL this fails, and the tracee skips the call.
+	if stopped.accessData(unix.PTRACE_GET_SYSCALL_INFO, unsafe.Sizeof(info), unsafe.Pointer(&info)) {
+		t.Syscalls.InspectSyscall(stopped.pid, stopped.threadID, uint32(info.number), info.arguments)
 	}
-}
-
-// getEventMessage returns 0 if SIGKILL has resumed the tracee.
-func (t *Tracer) getEventMessage(threadID int) int {
-	var message uint64
-	_, _, _ = unix.RawSyscall6(unix.SYS_PTRACE, unix.PTRACE_GETEVENTMSG, uintptr(threadID), 0, uintptr(unsafe.Pointer(&message)), uintptr(t.key), 0)
-	return int(message)
 }
 
 // handleFork takes the arguments of addThread.
@@ -193,24 +204,15 @@ func (t *Tracer) handleFork(threadID, parentPID int) {
 
 // addThread adds a child process of parentPID. If that is 0, /proc tells whether threadID is a process, and its parent.
 func (t *Tracer) addThread(threadID, parentPID int) *thread {
-	created := &thread{pid: threadID}
+	created := &thread{tracee: tracee{threadID, t.key}, pid: threadID}
 	if parentPID == 0 {
-		status, _ := os.ReadFile("/proc/" + strconv.Itoa(threadID) + "/status")
-		created.pid, parentPID = parseStatusField(string(status), "Tgid"), parseStatusField(string(status), "PPid")
+		status := created.readProcFile("status")
+		created.pid, parentPID = parseProcField(status, "Tgid"), parseProcField(status, "PPid")
 	}
 	if t.threads[threadID] = created; created.pid == threadID {
 		t.observer.AddFork(parentPID, threadID)
+	} else {
+		t.hasThreads = true
 	}
 	return created
-}
-
-func getStatusField(status, name string) string {
-	_, rest, _ := strings.Cut(status, "\n"+name+":\t")
-	text, _, _ := strings.Cut(rest, "\n")
-	return text
-}
-
-func parseStatusField(status, name string) int {
-	value, _ := strconv.Atoi(getStatusField(status, name))
-	return value
 }

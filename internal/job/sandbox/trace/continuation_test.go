@@ -1,0 +1,93 @@
+package trace
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+type nullObserver struct{}
+
+func (nullObserver) AddFork(int, int)                             {}
+func (nullObserver) InspectStart(int, Process)                    {}
+func (nullObserver) InspectFailure(int, Process, unix.WaitStatus) {}
+func (nullObserver) AddExit(int, unix.WaitStatus)                 {}
+
+// runPython returns the output of python3, and the tracer's error. If isPausing, it keeps pausing and resuming the
+// tracees. It reaps any child, so no two tests may run in parallel.
+func runPython(t *testing.T, isPausing bool, arguments ...string) (string, error) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		testenv.SkipUnlessRequired(t, "python3 is not installed")
+	}
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
+	require.NoError(t, err)
+	defer output.Close()
+	command := exec.Command("sh", append([]string{"-c", `read line; exec python3 "$@"`, "sh"}, arguments...)...)
+	command.Stdout, command.Stderr = output, output
+	stdin, err := command.StdinPipe()
+	require.NoError(t, errors.Join(err, command.Start()))
+	tracer := NewTracer(nullObserver{}, 0)
+	require.NoError(t, errors.Join(tracer.Attach(command.Process.Pid), stdin.Close()))
+	for start := time.Now(); ; {
+		tracer.SetPaused(isPausing && time.Since(start).Milliseconds()%8 == 0)
+		var status unix.WaitStatus
+		if pid, err := tracer.Wait(&status, nil); err != nil {
+			require.ErrorIs(t, err, unix.ECHILD)
+			text, err := os.ReadFile(output.Name())
+			require.NoError(t, err)
+			return string(text), tracer.Err
+		} else if pid > 0 {
+			tracer.HandleStatus(pid, status)
+		} else {
+			_ = unix.Nanosleep(&unix.Timespec{Nsec: 20_000}, nil) // time.Sleep would take a millisecond.
+		}
+	}
+}
+
+func TestIgnoredSignalsAndPausesEndNoCall(t *testing.T) {
+	for _, isPausing := range []bool{false, true} {
+		wrongCases, err := runPython(t, isPausing, "testdata/interrupted_calls.py")
+		require.NoError(t, err)
+		require.Empty(t, wrongCases, "isPausing: %v", isPausing)
+	}
+}
+
+func TestCallThatCannotBeResumedIsAnError(t *testing.T) {
+	_, err := runPython(t, true, "-c", `
+import ctypes, socket
+reader, writer = socket.socketpair(type=socket.SOCK_DGRAM)
+writer.send(b'')
+ctypes.CDLL(None).recvmmsg(reader.fileno(), ctypes.create_string_buffer(128), 2, 0, None)`)
+	require.ErrorContains(t, err, "recvmmsg")
+}
+
+func TestIgnoredSignalThatAnotherThreadTakesIsAnError(t *testing.T) {
+	output, err := runPython(t, false, "-c", `
+import ctypes, os, signal, threading, time
+def change_mask():
+    libc, mask = ctypes.CDLL(None), ctypes.create_string_buffer(b'\1', 128)
+    while True: libc.sigprocmask(signal.SIG_BLOCK, mask, None), libc.sigprocmask(signal.SIG_UNBLOCK, mask, None)
+(read_end, write_end), parent = os.pipe(), os.getpid()
+if not os.fork():
+    os.close(write_end)
+    for _ in range(200): time.sleep(0.001), os.kill(parent, signal.SIGWINCH)
+    os._exit(len(open(read_end, 'rb').read()) & 0)
+threading.Thread(target=change_mask, daemon=True).start()
+print(os.write(write_end, bytes(1000000)))`)
+	if err == nil {
+		require.Equal(t, "1000000\n", output)
+	} else {
+		require.ErrorContains(t, err, "SIGWINCH")
+	}
+}

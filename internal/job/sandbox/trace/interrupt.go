@@ -1,0 +1,103 @@
+package trace
+
+import (
+	"fmt"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// SetPaused holds all tracees in their next stop, or resumes them. Unlike with SIGSTOP and SIGCONT, no program gets a
+// signal, whose handler would end a blocked call.
+func (t *Tracer) SetPaused(isPaused bool) {
+	if isPaused == t.isPaused {
+		return
+	}
+	t.isPaused = isPaused
+	for _, thread := range t.threads {
+		if isPaused {
+			thread.interrupt()
+		} else {
+			thread.resume()
+		}
+	}
+}
+
+func (t *thread) interrupt() {
+	t.isInterrupted = true
+	_ = t.sendRequest(unix.PTRACE_INTERRUPT, 0)
+}
+
+// resume does nothing unless the thread's latest stop has been handled.
+func (t *thread) resume() {
+	if t.resumeRequest != 0 {
+		_ = t.sendRequest(t.resumeRequest, uintptr(t.resumeSignal))
+		t.resumeRequest = 0
+	}
+}
+
+// Wait is wait4 for any child or tracee, without blocking. The result is for HandleStatus. It accepts a nil Tracer.
+//
+// Reaping a tracee sends SIGCHLD to its parent. That can wake one thread while another takes the signal, so that the
+// first returns a partial count without any stop. Therefore each thread of such a parent is made to stop first.
+func (t *Tracer) Wait(status *unix.WaitStatus, usage *unix.Rusage) (pid int, err error) {
+	const options = unix.WNOHANG | unix.WALL
+	if t == nil || !t.hasThreads {
+		return unix.Wait4(-1, status, options, usage)
+	}
+	// This is the kernel's siginfo_t for SIGCHLD.
+	var info struct {
+		_, _, code, _, pid int32
+		_                  [27]int32
+	}
+	err = unix.Waitid(unix.P_ALL, 0, (*unix.Siginfo)(unsafe.Pointer(&info)), options|unix.WEXITED|unix.WNOWAIT, nil)
+	if err != nil || info.pid == 0 {
+		return 0, err
+	}
+	const trappedCode = 4
+	if ended := t.threads[int(info.pid)]; info.code != trappedCode && ended != nil && ended.pid == ended.threadID {
+		t.interruptThreads(parseProcField(ended.readProcFile("status"), "PPid"))
+	}
+	return unix.Wait4(int(info.pid), status, options, usage)
+}
+
+func (t *Tracer) interruptThreads(pid int) {
+	var group []*thread
+	for _, thread := range t.threads {
+		if thread.pid == pid && !thread.hasEnded {
+			group = append(group, thread)
+		}
+	}
+	if len(group) > 1 && !group[0].hasSignalHandler(unix.SIGCHLD) {
+		for _, thread := range group {
+			thread.interrupt()
+		}
+	}
+}
+
+// checkSignalReceiver returns an error if receiver has taken an ignored signal that kill or a timer has sent to its
+// process. The kernel wakes the leader for that, whose call may then have returned early without any stop.
+func (t *Tracer) checkSignalReceiver(receiver *thread, signal unix.Signal) error {
+	leader := t.threads[receiver.pid]
+	if leader == nil || leader == receiver || leader.resumeRequest != 0 {
+		return nil
+	}
+	switch signal {
+	case unix.SIGCHLD, unix.SIGCONT, unix.SIGPIPE, unix.SIGXFSZ:
+		return nil // Every thread stops for the first two, and the others go to the thread that causes them.
+	}
+	const threadDirectedCode = -6 // SI_TKILL
+	var info unix.Siginfo
+	if !receiver.accessData(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)) || info.Code == threadDirectedCode {
+		return nil
+	}
+	isIgnored := receiver.isSignalInSet(signal, "SigIgn")
+	if signal == unix.SIGWINCH || signal == unix.SIGURG {
+		isIgnored = !receiver.hasSignalHandler(signal)
+	}
+	if !isIgnored || leader.isSignalInSet(signal, "SigBlk") {
+		return nil
+	}
+	return fmt.Errorf("a process with several threads was sent %s, which it ignores, and which may have cut a call short",
+		unix.SignalName(signal))
+}
