@@ -59,8 +59,20 @@ Most calls restart, but a write that has transferred something returns its size.
 | Reap a child only while its parent is not writing | Racy, and covers one signal. |
 | **Restart the write with its remainder** | Chosen. At the stop of a signal without a handler, or after a group stop, the tracer advances the buffer, follows the call with `PTRACE_SYSCALL`, and returns the sum. |
 
-Only the last was built. It adds one `PTRACE_GETREGS` to each such stop, which was not measured. SIGPIPE and SIGXFSZ are left out, because the remainder would raise them again without end.
-`writev` would need changes to the tracee's memory, and arm64 overwrites the descriptor with the result (N471). A restarted `epoll_wait` would begin its timeout again, and might never reach it (N472).
+Only the last was built. It adds one `PTRACE_GETREGSET` to each such stop. SIGPIPE and SIGXFSZ are left out, because the remainder would raise them again without end.
+Nothing keeps the signal from waking the thread: `sig_ignored` is false for every tracee, and an explicit `SIG_IGN` for SIGCHLD would reap the children.
+
+The first version covered `write` and `send` on amd64 (N471, N472). What the other cases needed:
+
+| Case | Solution |
+| --- | --- |
+| `writev`, `sendmsg`, `recvmsg` | The tracer reads the vector and runs one scalar call for each remaining segment, so it never writes to the tracee's memory |
+| `sendfile`, `splice`, `copy_file_range` | The same call with a smaller size, unless the output is a pipe: there a short result is normal, and the remainder could block forever |
+| `read` of `/dev/zero` or `/dev/urandom`, `getrandom`, `MSG_WAITALL` | These end early too, and were not in the report. `MSG_WAITALL` is continued only on a stream, where it would not merge datagrams |
+| EINTR | The call is repeated, and gets its timeout's result once that has passed since the first interruption. The start of the call is unknown, so `epoll_wait` takes up to twice its timeout, and the calls with a `timespec` three times. A socket's timeout starts again each time |
+| arm64 | The result has replaced the first argument. The kernel keeps `orig_x0`, and `/proc/PID/syscall` shows it once the tracer has set the call's number again through `NT_ARM_SYSTEM_CALL`. The package's tests passed under `qemu-system-aarch64` with Debian's Linux 6.1 |
+| Several threads | SIGCHLD can wake one thread while another dequeues it, so the first never stops. The signal is sent when the tracer reaps the child. So it peeks with `WNOWAIT`, and interrupts all threads of the parent first. Without that, the test's write was short in 2 of 2 runs. The same race after a `kill` cannot be prevented, and fails the task |
+| The CPU limit | SIGSTOP and SIGCONT also ran the handlers of SIGCONT and SIGCHLD, which end a call legitimately. The watchdog now holds the tracees in a ptrace stop. A persistent process has no tracer, so a task that is throttled in one runs again |
 
 ## Wrong guesses
 
