@@ -2955,7 +2955,9 @@ type Outcome struct {
 	IsReused       bool   `protobuf:"varint,31,opt,name=is_reused,json=isReused,proto3" json:"is_reused,omitempty"`
 	// An encoded mobula.metadata.NewResult.
 	Result []byte `protobuf:"bytes,9,opt,name=result,proto3" json:"result,omitempty"`
-	// The agent keeps the result, and the ticket of its output, until the attempt is revoked.
+	// An encoded mobula.metadata.UnlinkedFiles.
+	UnlinkedFiles []byte `protobuf:"bytes,54,opt,name=unlinked_files,json=unlinkedFiles,proto3" json:"unlinked_files,omitempty"`
+	// The agent keeps the result, and the tickets of its output and files, until the attempt is revoked.
 	IsRetained    bool        `protobuf:"varint,21,opt,name=is_retained,json=isRetained,proto3" json:"is_retained,omitempty"`
 	Init          *InitResult `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3072,6 +3074,13 @@ func (x *Outcome) GetIsReused() bool {
 func (x *Outcome) GetResult() []byte {
 	if x != nil {
 		return x.Result
+	}
+	return nil
+}
+
+func (x *Outcome) GetUnlinkedFiles() []byte {
+	if x != nil {
+		return x.UnlinkedFiles
 	}
 	return nil
 }
@@ -4374,7 +4383,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
 	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\x12*\n" +
-	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\xf7\x03\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\x9e\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x17.mobula.job.OutcomeKindR\x04kind\x12!\n" +
@@ -4389,7 +4398,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x10stderr_last_line\x18\b \x01(\tR\x0estderrLastLine\x12\x1b\n" +
 	"\thas_files\x18\x1e \x01(\bR\bhasFiles\x12\x1b\n" +
 	"\tis_reused\x18\x1f \x01(\bR\bisReused\x12\x16\n" +
-	"\x06result\x18\t \x01(\fR\x06result\x12\x1f\n" +
+	"\x06result\x18\t \x01(\fR\x06result\x12%\n" +
+	"\x0eunlinked_files\x186 \x01(\fR\runlinkedFiles\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\x12*\n" +
 	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\x9c\x02\n" +

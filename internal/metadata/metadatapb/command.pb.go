@@ -1966,8 +1966,10 @@ type FileBatch struct {
 	MinCopyCount uint32 `protobuf:"varint,8,opt,name=min_copy_count,json=minCopyCount,proto3" json:"min_copy_count,omitempty"`
 	// release_files: the staged objects are deleted too.
 	DeletesStagedObjects bool `protobuf:"varint,9,opt,name=deletes_staged_objects,json=deletesStagedObjects,proto3" json:"deletes_staged_objects,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The latest report of each writer of the files' blobs.
+	Writers       []*WriterReport `protobuf:"bytes,10,rep,name=writers,proto3" json:"writers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileBatch) Reset() {
@@ -2063,6 +2065,128 @@ func (x *FileBatch) GetDeletesStagedObjects() bool {
 	return false
 }
 
+func (x *FileBatch) GetWriters() []*WriterReport {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
+// WriterReport is what a Command of a writer would report to one shard.
+type WriterReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Writer        uint64                 `protobuf:"fixed64,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	Node          uint32                 `protobuf:"fixed32,2,opt,name=node,proto3" json:"node,omitempty"`
+	Progress      *Progress              `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriterReport) Reset() {
+	*x = WriterReport{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriterReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriterReport) ProtoMessage() {}
+
+func (x *WriterReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriterReport.ProtoReflect.Descriptor instead.
+func (*WriterReport) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *WriterReport) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
+func (x *WriterReport) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *WriterReport) GetProgress() *Progress {
+	if x != nil {
+		return x.Progress
+	}
+	return nil
+}
+
+// UnlinkedFiles are the files of a task that have copies and open tickets, but no staged object yet.
+type UnlinkedFiles struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only id, blob and md5.
+	Files         []*StagedFile   `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Writers       []*WriterReport `protobuf:"bytes,2,rep,name=writers,proto3" json:"writers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnlinkedFiles) Reset() {
+	*x = UnlinkedFiles{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnlinkedFiles) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnlinkedFiles) ProtoMessage() {}
+
+func (x *UnlinkedFiles) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnlinkedFiles.ProtoReflect.Descriptor instead.
+func (*UnlinkedFiles) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *UnlinkedFiles) GetFiles() []*StagedFile {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
+func (x *UnlinkedFiles) GetWriters() []*WriterReport {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
 // StagedFile is a hidden object that is to become the current version of key.
 type StagedFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2073,13 +2197,18 @@ type StagedFile struct {
 	Attributes     *Attributes `protobuf:"bytes,4,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	ModifiedUnixMs int64       `protobuf:"varint,5,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
 	Siblings       *Siblings   `protobuf:"bytes,6,opt,name=siblings,proto3" json:"siblings,omitempty"`
+	// With blob, reserve_files writes the staged object unless it has done so before, and release_files can discard the copies.
+	Blob *blobpb.Blob `protobuf:"bytes,7,opt,name=blob,proto3" json:"blob,omitempty"`
+	Md5  []byte       `protobuf:"bytes,8,opt,name=md5,proto3" json:"md5,omitempty"`
+	// As in Mutation.
+	PlacementEpoch uint64 `protobuf:"varint,9,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StagedFile) Reset() {
 	*x = StagedFile{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2091,7 +2220,7 @@ func (x *StagedFile) String() string {
 func (*StagedFile) ProtoMessage() {}
 
 func (x *StagedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2104,7 +2233,7 @@ func (x *StagedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedFile.ProtoReflect.Descriptor instead.
 func (*StagedFile) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StagedFile) GetKey() string {
@@ -2149,6 +2278,27 @@ func (x *StagedFile) GetSiblings() *Siblings {
 	return nil
 }
 
+func (x *StagedFile) GetBlob() *blobpb.Blob {
+	if x != nil {
+		return x.Blob
+	}
+	return nil
+}
+
+func (x *StagedFile) GetMd5() []byte {
+	if x != nil {
+		return x.Md5
+	}
+	return nil
+}
+
+func (x *StagedFile) GetPlacementEpoch() uint64 {
+	if x != nil {
+		return x.PlacementEpoch
+	}
+	return 0
+}
+
 type SetTags struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2161,7 +2311,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +2323,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +2336,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SetTags) GetKey() string {
@@ -2221,7 +2371,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2233,7 +2383,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2246,7 +2396,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -2274,7 +2424,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2436,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2449,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -2326,7 +2476,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2338,7 +2488,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2351,7 +2501,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UploadName) GetKey() string {
@@ -2378,7 +2528,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2540,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2553,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -2430,7 +2580,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2442,7 +2592,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2455,7 +2605,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -2484,7 +2634,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2496,7 +2646,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2509,7 +2659,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -2551,7 +2701,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2563,7 +2713,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2576,7 +2726,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -2614,7 +2764,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2776,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2789,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -2710,7 +2860,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2872,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2885,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -2773,7 +2923,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2935,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2948,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -2831,7 +2981,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2843,7 +2993,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2856,7 +3006,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -2877,7 +3027,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2889,7 +3039,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2902,7 +3052,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -2957,7 +3107,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3119,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3132,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -3082,7 +3232,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3094,7 +3244,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3107,7 +3257,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -3146,7 +3296,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3158,7 +3308,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3171,7 +3321,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -3229,7 +3379,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3241,7 +3391,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3254,7 +3404,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -3453,7 +3603,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bprogress\x18\t \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x12\n" +
 	"\x04node\x18\n" +
 	" \x01(\aR\x04node\x12'\n" +
-	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"\xd8\x02\n" +
+	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"\x91\x03\n" +
 	"\tFileBatch\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
@@ -3463,7 +3613,16 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x05files\x18\x06 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x12&\n" +
 	"\x0fwaits_for_holds\x18\a \x01(\bR\rwaitsForHolds\x12$\n" +
 	"\x0emin_copy_count\x18\b \x01(\rR\fminCopyCount\x124\n" +
-	"\x16deletes_staged_objects\x18\t \x01(\bR\x14deletesStagedObjects\"\x86\x02\n" +
+	"\x16deletes_staged_objects\x18\t \x01(\bR\x14deletesStagedObjects\x127\n" +
+	"\awriters\x18\n" +
+	" \x03(\v2\x1d.mobula.metadata.WriterReportR\awriters\"q\n" +
+	"\fWriterReport\x12\x16\n" +
+	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\aR\x04node\x125\n" +
+	"\bprogress\x18\x03 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\"{\n" +
+	"\rUnlinkedFiles\x121\n" +
+	"\x05files\x18\x01 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x127\n" +
+	"\awriters\x18\x02 \x03(\v2\x1d.mobula.metadata.WriterReportR\awriters\"\xe8\x02\n" +
 	"\n" +
 	"StagedFile\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -3473,7 +3632,10 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"attributes\x18\x04 \x01(\v2\x1b.mobula.metadata.AttributesR\n" +
 	"attributes\x12(\n" +
 	"\x10modified_unix_ms\x18\x05 \x01(\x03R\x0emodifiedUnixMs\x125\n" +
-	"\bsiblings\x18\x06 \x01(\v2\x19.mobula.metadata.SiblingsR\bsiblings\"e\n" +
+	"\bsiblings\x18\x06 \x01(\v2\x19.mobula.metadata.SiblingsR\bsiblings\x12%\n" +
+	"\x04blob\x18\a \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
+	"\x03md5\x18\b \x01(\fR\x03md5\x12'\n" +
+	"\x0fplacement_epoch\x18\t \x01(\x04R\x0eplacementEpoch\"e\n" +
 	"\aSetTags\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12)\n" +
 	"\x04tags\x18\x02 \x03(\v2\x15.mobula.metadata.PairR\x04tags\x12\x1d\n" +
@@ -3619,7 +3781,7 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(Verdict)(0),                // 0: mobula.metadata.Verdict
 	(Code)(0),                   // 1: mobula.metadata.Code
@@ -3639,43 +3801,45 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*ResultBatch)(nil),         // 15: mobula.metadata.ResultBatch
 	(*NewResult)(nil),           // 16: mobula.metadata.NewResult
 	(*FileBatch)(nil),           // 17: mobula.metadata.FileBatch
-	(*StagedFile)(nil),          // 18: mobula.metadata.StagedFile
-	(*SetTags)(nil),             // 19: mobula.metadata.SetTags
-	(*FenceBucket)(nil),         // 20: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),        // 21: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),          // 22: mobula.metadata.UploadName
-	(*PutPart)(nil),             // 23: mobula.metadata.PutPart
-	(*PartVersion)(nil),         // 24: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),      // 25: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),          // 26: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),           // 27: mobula.metadata.BeginHold
-	(*EndHold)(nil),             // 28: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),          // 29: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),            // 30: mobula.metadata.CopyList
-	(*PhaseCount)(nil),          // 31: mobula.metadata.PhaseCount
-	(*Outcome)(nil),             // 32: mobula.metadata.Outcome
-	(*Reply)(nil),               // 33: mobula.metadata.Reply
-	(*ProposeRequest)(nil),      // 34: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil),     // 35: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),         // 36: mobula.blob.Copy
-	(*BucketRef)(nil),           // 37: mobula.metadata.BucketRef
-	(*Upload)(nil),              // 38: mobula.metadata.Upload
-	(*Job)(nil),                 // 39: mobula.metadata.Job
-	(*RecoveryChange)(nil),      // 40: mobula.metadata.RecoveryChange
-	(*Object)(nil),              // 41: mobula.metadata.Object
-	(*Condition)(nil),           // 42: mobula.metadata.Condition
-	(*TaskResult)(nil),          // 43: mobula.metadata.TaskResult
-	(*OutputNaming)(nil),        // 44: mobula.metadata.OutputNaming
-	(*Provenance)(nil),          // 45: mobula.metadata.Provenance
-	(*blobpb.Blob)(nil),         // 46: mobula.blob.Blob
-	(*blobpb.WriteID)(nil),      // 47: mobula.blob.WriteID
-	(*Attributes)(nil),          // 48: mobula.metadata.Attributes
-	(*Siblings)(nil),            // 49: mobula.metadata.Siblings
-	(*Pair)(nil),                // 50: mobula.metadata.Pair
-	(*Part)(nil),                // 51: mobula.metadata.Part
-	(*NamedKey)(nil),            // 52: mobula.metadata.NamedKey
-	(*Selector)(nil),            // 53: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 54: mobula.metadata.SuffixRule
+	(*WriterReport)(nil),        // 18: mobula.metadata.WriterReport
+	(*UnlinkedFiles)(nil),       // 19: mobula.metadata.UnlinkedFiles
+	(*StagedFile)(nil),          // 20: mobula.metadata.StagedFile
+	(*SetTags)(nil),             // 21: mobula.metadata.SetTags
+	(*FenceBucket)(nil),         // 22: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),        // 23: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),          // 24: mobula.metadata.UploadName
+	(*PutPart)(nil),             // 25: mobula.metadata.PutPart
+	(*PartVersion)(nil),         // 26: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),      // 27: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),          // 28: mobula.metadata.AddPinKeys
+	(*BeginHold)(nil),           // 29: mobula.metadata.BeginHold
+	(*EndHold)(nil),             // 30: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),          // 31: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),            // 32: mobula.metadata.CopyList
+	(*PhaseCount)(nil),          // 33: mobula.metadata.PhaseCount
+	(*Outcome)(nil),             // 34: mobula.metadata.Outcome
+	(*Reply)(nil),               // 35: mobula.metadata.Reply
+	(*ProposeRequest)(nil),      // 36: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil),     // 37: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),         // 38: mobula.blob.Copy
+	(*BucketRef)(nil),           // 39: mobula.metadata.BucketRef
+	(*Upload)(nil),              // 40: mobula.metadata.Upload
+	(*Job)(nil),                 // 41: mobula.metadata.Job
+	(*RecoveryChange)(nil),      // 42: mobula.metadata.RecoveryChange
+	(*Object)(nil),              // 43: mobula.metadata.Object
+	(*Condition)(nil),           // 44: mobula.metadata.Condition
+	(*TaskResult)(nil),          // 45: mobula.metadata.TaskResult
+	(*OutputNaming)(nil),        // 46: mobula.metadata.OutputNaming
+	(*Provenance)(nil),          // 47: mobula.metadata.Provenance
+	(*blobpb.Blob)(nil),         // 48: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),      // 49: mobula.blob.WriteID
+	(*Attributes)(nil),          // 50: mobula.metadata.Attributes
+	(*Siblings)(nil),            // 51: mobula.metadata.Siblings
+	(*Pair)(nil),                // 52: mobula.metadata.Pair
+	(*Part)(nil),                // 53: mobula.metadata.Part
+	(*NamedKey)(nil),            // 54: mobula.metadata.NamedKey
+	(*Selector)(nil),            // 55: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 56: mobula.metadata.SuffixRule
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
@@ -3683,74 +3847,79 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
 	5,  // 3: mobula.metadata.Attempt.unidentified:type_name -> mobula.metadata.UnidentifiedRequest
 	0,  // 4: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	36, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	37, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	38, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	39, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
 	11, // 7: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
 	12, // 8: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
 	14, // 9: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
 	15, // 10: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
-	19, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	20, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	21, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	38, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	23, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	25, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	22, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	26, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	27, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	28, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	39, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	29, // 22: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	30, // 23: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	21, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	22, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	23, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	40, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	25, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	27, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	24, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	28, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	29, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	30, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	41, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	31, // 22: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	32, // 23: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
 	6,  // 24: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
 	7,  // 25: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
 	17, // 26: mobula.metadata.Mutation.reserve_files:type_name -> mobula.metadata.FileBatch
 	17, // 27: mobula.metadata.Mutation.link_files:type_name -> mobula.metadata.FileBatch
 	17, // 28: mobula.metadata.Mutation.release_files:type_name -> mobula.metadata.FileBatch
 	17, // 29: mobula.metadata.Mutation.release_old_reservations:type_name -> mobula.metadata.FileBatch
-	40, // 30: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
+	42, // 30: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
 	4,  // 31: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
-	41, // 32: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	42, // 33: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	42, // 34: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	43, // 32: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	44, // 33: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	44, // 34: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
 	13, // 35: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	43, // 36: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	41, // 37: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	44, // 38: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
-	45, // 39: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
-	46, // 40: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
-	47, // 41: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	45, // 36: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	43, // 37: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	46, // 38: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	47, // 39: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	48, // 40: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	49, // 41: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
 	9,  // 42: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
-	18, // 43: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
-	42, // 44: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
-	48, // 45: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
-	49, // 46: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
-	50, // 47: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	37, // 48: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	22, // 49: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	51, // 50: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	47, // 51: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	24, // 52: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	41, // 53: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	42, // 54: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	52, // 55: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	53, // 56: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	52, // 57: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	54, // 58: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	46, // 59: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	36, // 60: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	36, // 61: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 62: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	41, // 63: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	31, // 64: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 65: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	32, // 66: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 67: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	68, // [68:68] is the sub-list for method output_type
-	68, // [68:68] is the sub-list for method input_type
-	68, // [68:68] is the sub-list for extension type_name
-	68, // [68:68] is the sub-list for extension extendee
-	0,  // [0:68] is the sub-list for field type_name
+	20, // 43: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
+	18, // 44: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
+	9,  // 45: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
+	20, // 46: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
+	18, // 47: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
+	44, // 48: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
+	50, // 49: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
+	51, // 50: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
+	48, // 51: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
+	52, // 52: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	39, // 53: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	24, // 54: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	53, // 55: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	49, // 56: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	26, // 57: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	43, // 58: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	44, // 59: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	54, // 60: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	55, // 61: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	54, // 62: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	56, // 63: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	48, // 64: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	38, // 65: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	38, // 66: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 67: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	43, // 68: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	33, // 69: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 70: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	34, // 71: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 72: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	73, // [73:73] is the sub-list for method output_type
+	73, // [73:73] is the sub-list for method input_type
+	73, // [73:73] is the sub-list for extension type_name
+	73, // [73:73] is the sub-list for extension extendee
+	0,  // [0:73] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -3801,7 +3970,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

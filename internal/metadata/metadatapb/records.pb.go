@@ -1189,7 +1189,9 @@ type NamedKey struct {
 	// As in PinnedObject.
 	Position uint32 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
 	// get_objects only: an S3 version ID, or empty for the current version.
-	VersionId     string `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	VersionId string `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// get_pinned only: a key that the snapshot does not cover counts as absent.
+	MayBeUnpinned bool `protobuf:"varint,21,opt,name=may_be_unpinned,json=mayBeUnpinned,proto3" json:"may_be_unpinned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1257,6 +1259,13 @@ func (x *NamedKey) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *NamedKey) GetMayBeUnpinned() bool {
+	if x != nil {
+		return x.MayBeUnpinned
+	}
+	return false
 }
 
 // PinnedObject is one key as it stood in a snapshot.
@@ -1801,7 +1810,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
 	"old_suffix\x18\x01 \x01(\tR\toldSuffix\x12\x1d\n" +
 	"\n" +
-	"new_suffix\x18\x02 \x01(\tR\tnewSuffix\"\xac\x01\n" +
+	"new_suffix\x18\x02 \x01(\tR\tnewSuffix\"\xd4\x01\n" +
 	"\bNamedKey\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x1f\n" +
@@ -1809,7 +1818,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"lookupOnly\x12\x1a\n" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x14 \x01(\tR\tversionId\"\x8a\x01\n" +
+	"version_id\x18\x14 \x01(\tR\tversionId\x12&\n" +
+	"\x0fmay_be_unpinned\x18\x15 \x01(\bR\rmayBeUnpinned\"\x8a\x01\n" +
 	"\fPinnedObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12/\n" +
