@@ -12,7 +12,6 @@ import (
 	"github.com/mobula-store/mobula/internal/job/fastpath/filter"
 	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/fastpath/persistent"
-	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
@@ -67,9 +66,7 @@ func (g *Engine) SetCommand(text string) (*shell.Command, error) {
 
 // DecodeInput reports whether data is intact gzip that the filter accepts. It keeps the output for that filter, until the end of the next Run.
 func (g *Engine) DecodeInput(data []byte) bool {
-	if g.hasDecodedInput = false; inputcheck.IsIntactIfDecodable(data) {
-		g.decodedInput, g.hasDecodedInput = filter.DecodeGzip(g.decodedInput, data)
-	}
+	g.decodedInput, g.hasDecodedInput = filter.DecodeGzip(g.decodedInput, data)
 	return g.hasDecodedInput
 }
 

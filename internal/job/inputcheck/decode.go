@@ -14,6 +14,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/mikelolasagasti/xz"
+
+	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
 // Damage is the first defect of a file.
@@ -53,6 +55,7 @@ var (
 	ErrTooCostly = errors.New("the file exceeds the limits of a small check")
 	// errUnsupported is a valid feature that the decoder lacks. Such a file counts as intact.
 	errUnsupported = errors.New("unsupported feature")
+	errChecksum    = errors.New("wrong checksum")
 	errGarbage     = errors.New("other data follows the compressed data")
 )
 
@@ -71,12 +74,14 @@ type decoder struct {
 	limits limits
 	// margin is subtracted from the offset at which an error occurs.
 	margin int64
+	// readAheadSize is what gzipReader has taken from source and has not decoded.
+	readAheadSize int64
 	// bzip2BlockStart is the offset of the bzip2 block that is being read, which can exceed maxMargin, or math.MaxInt64.
 	bzip2BlockStart int64
 
-	buffer   [32 << 10]byte
-	inflater io.ReadCloser
-	xzReader *xz.Reader
+	buffer     [32 << 10]byte
+	gzipReader *gunzip.Reader
+	xzReader   *xz.Reader
 	// zstdReader and xzReader have limits.windowSize.
 	zstdReader *zstd.Decoder
 }
@@ -116,7 +121,7 @@ func CheckSmall(data []byte) (*Damage, error) {
 
 func (d *decoder) reset(ctx context.Context, source io.Reader, bounds limits) {
 	d.ctx, d.input, d.limits, d.margin = ctx, countingReader{reader: source}, bounds, minMargin
-	d.bzip2BlockStart = math.MaxInt64
+	d.bzip2BlockStart, d.readAheadSize = math.MaxInt64, 0
 	if d.source == nil {
 		d.source = bufio.NewReaderSize(nil, sourceBufferSize)
 	}
@@ -131,7 +136,7 @@ func (d *decoder) checkFile(ctx context.Context, source io.Reader, bounds limits
 	var err error
 	switch format {
 	case Gzip, BGZF:
-		err = d.decodeGzip()
+		err = d.decodeGzip(func(int64) bool { return false })
 	case CRAM:
 		err = d.decodeCRAM()
 	case Bzip2:
@@ -166,7 +171,9 @@ func (d *decoder) describeDamage(format Format, cause error) *Damage {
 }
 
 // getOffset returns the number of bytes that have been consumed.
-func (d *decoder) getOffset() int64 { return d.input.offset - int64(d.source.Buffered()) }
+func (d *decoder) getOffset() int64 {
+	return d.input.offset - int64(d.source.Buffered()) - d.readAheadSize
+}
 
 func (d *decoder) isAtEnd() bool {
 	_, err := d.source.Peek(1)

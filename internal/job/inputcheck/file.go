@@ -12,6 +12,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
 const (
@@ -152,7 +154,7 @@ func (f *File) FindDamage(ctx context.Context, ranges []Range) (_ *Damage, evide
 		return nil, evidence, err
 	}
 	damage, err = f.CheckAll(ctx)
-	if damage == nil || damage.Offset > suspect.End+maxBGZFBlockSize {
+	if damage == nil || damage.Offset > suspect.End+gunzip.MaxBlockBytes {
 		return nil, evidence, err
 	}
 	return damage, *suspect, nil

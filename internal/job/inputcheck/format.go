@@ -5,6 +5,8 @@ package inputcheck
 import (
 	"bytes"
 	"encoding/binary"
+
+	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
 // Format is the name of a compressed format. It is empty for any other data.
@@ -23,7 +25,6 @@ const (
 const HeaderSize = 512
 
 const (
-	gzipMagic = "\x1f\x8b\x08"
 	xzMagic   = "\xfd7zXZ\x00"
 	zstdMagic = "\x28\xb5\x2f\xfd"
 	// A bzip2 stream has "BZh", a digit, and then one of these.
@@ -42,8 +43,10 @@ func DetectFormat(header []byte) Format {
 		return size >= minMagicSize && string(header[:size]) == magic[:size]
 	}
 	switch {
-	case hasMagic(gzipMagic):
-		return detectGzipFormat(header)
+	case gunzip.ParseBlockSize(header) > 0:
+		return BGZF
+	case hasMagic(gunzip.Magic):
+		return Gzip
 	case hasMagic(xzMagic):
 		return XZ
 	case hasMagic(zstdMagic), bytes.HasPrefix(skipSkippableFrames(header), []byte(zstdMagic)):
@@ -56,15 +59,6 @@ func DetectFormat(header []byte) Format {
 		return CRAM
 	}
 	return ""
-}
-
-func detectGzipFormat(header []byte) Format {
-	if len(header) >= bgzfHeaderSize && header[gzipFlagsOffset]&gzipExtraFlag != 0 {
-		if findBGZFBlockSize(header[gzipHeaderSize+2:bgzfHeaderSize]) > 0 {
-			return BGZF
-		}
-	}
-	return Gzip
 }
 
 // isBzip2 needs all ten bytes, because the first ones are text.

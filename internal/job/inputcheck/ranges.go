@@ -7,6 +7,8 @@ import (
 	"io"
 	"math"
 	"slices"
+
+	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
 // Range is the bytes of a file from Start to before End.
@@ -65,9 +67,9 @@ func (d *decoder) seek(ctx context.Context, file io.ReaderAt, offset int64) {
 
 // decodeBlocks starts at the last BGZF header that does not follow the start of read.
 func (d *decoder) decodeBlocks(ctx context.Context, file io.ReaderAt, read Range) error {
-	const magic = gzipMagic + "\x04"
-	start := max(0, read.Start-maxBGZFBlockSize)
-	window := make([]byte, read.Start-start+bgzfHeaderSize)
+	const magic = gunzip.Magic + "\x04"
+	start := max(0, read.Start-gunzip.MaxBlockBytes)
+	window := make([]byte, read.Start-start+gunzip.BlockHeaderBytes)
 	count, _ := file.ReadAt(window, start)
 	index := bytes.LastIndex(window[:min(count, int(read.Start-start)+len(magic))], []byte(magic))
 	for index >= 0 && DetectFormat(window[index:count]) != BGZF {
@@ -76,16 +78,15 @@ func (d *decoder) decodeBlocks(ctx context.Context, file io.ReaderAt, read Range
 	if index < 0 {
 		return errGarbage
 	}
-	for d.seek(ctx, file, start+int64(index)); d.getOffset() < read.End; {
-		member, err := d.decodeGzipMember(true)
-		if err != nil {
-			return err
+	d.seek(ctx, file, start+int64(index))
+	return d.decodeGzip(func(offset int64) bool {
+		if offset < read.End {
+			return false
 		}
-		if member.needsSuccessor() && d.isAtEnd() {
-			return errNoEOFMarker
-		}
-	}
-	return nil
+		// Only the end of the file shows that its EOF marker is missing.
+		count, _ := file.ReadAt(window[:1], offset)
+		return count > 0
+	})
 }
 
 // decodeContainers expects a container at the start of read, which is where an index leads.

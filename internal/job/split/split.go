@@ -17,9 +17,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/klauspost/compress/flate"
-	"github.com/klauspost/compress/gzip"
-
 	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
@@ -28,10 +25,7 @@ const (
 	// sampleSize is the start of a file's content that tells text from other data.
 	sampleSize = 4 << 10
 
-	// A BGZF block is a gzip member whose header ends in the block's size less one.
-	bgzfHeaderSize   = 18
-	gzipTrailerSize  = 8
-	maxBlockDataSize = 64 << 10
+	gzipTrailerSize = 8
 )
 
 var (
@@ -58,114 +52,33 @@ type Piece struct {
 
 // openStream returns the uncompressed bytes of the file between two offsets.
 func openStream(file *io.SectionReader, offset, end int64, isCompressed bool) (*bufio.Reader, error) {
-	source := bufio.NewReaderSize(io.NewSectionReader(file, offset, end-offset), bufferSize)
+	source := io.NewSectionReader(file, offset, end-offset)
 	if !isCompressed || offset == end {
-		return source, nil
+		return bufio.NewReaderSize(source, bufferSize), nil
 	}
-	return bufio.NewReaderSize(&gzipReader{source: source, endsFile: end == file.Size()}, bufferSize), nil
+	reader := &gzipReader{endsFile: end == file.Size()}
+	reader.Reset(source)
+	return bufio.NewReaderSize(reader, bufferSize), nil
 }
 
-// gzipReader decodes BGZF blocks whole, which is faster. It streams each member that is no intact block, which names
-// the error.
+// gzipReader decodes a range of whole members, and reports damage as ErrMalformed.
 type gzipReader struct {
-	source *bufio.Reader
-	// endsFile is set if source ends where the file does.
+	gunzip.Reader
+	// endsFile is set if the range ends where the file does.
 	endsFile bool
-	decoder  gunzip.Decoder
-	decoded  []byte
-	member   gzip.Reader
-	// These describe the current member.
-	isStreamed, isBlock, hasData bool
-	err                          error
 }
 
-func (r *gzipReader) Read(data []byte) (count int, _ error) {
-	for count == 0 && r.err == nil && len(data) > 0 {
-		switch {
-		case len(r.decoded) > 0:
-			count = copy(data, r.decoded)
-			r.decoded = r.decoded[count:]
-		case r.isStreamed:
-			count, r.err = r.member.Read(data)
-			r.isStreamed, r.err = r.err == nil, ignoreEOF(r.err)
-		default:
-			r.err = r.startMember()
-		}
+func (r *gzipReader) Read(data []byte) (int, error) {
+	count, err := r.Reader.Read(data)
+	switch _, isCorrupt := errors.AsType[gunzip.CorruptionError](err); {
+	case errors.Is(err, gunzip.ErrNoEOFMarker) && r.endsFile:
+		return count, errNoEOFMarker
+	case errors.Is(err, gunzip.ErrNoEOFMarker):
+		return count, io.EOF
+	case isCorrupt, errors.Is(err, io.ErrUnexpectedEOF):
+		return count, fmt.Errorf("%w: it is truncated or damaged gzip: %w", ErrMalformed, err)
 	}
-	r.hasData = r.hasData || count > 0
-	return count, classifyError(r.err)
-}
-
-// startMember returns io.EOF only at the end of an intact file, which like zcat it lets end in zeros.
-func (r *gzipReader) startMember() error {
-	header, err := r.source.Peek(bgzfHeaderSize)
-	if ignoreEOF(err) != nil {
-		return err
-	}
-	if len(header) == 0 || header[0] == 0 {
-		if r.endsFile && r.isBlock && r.hasData {
-			return errNoEOFMarker
-		}
-		return r.skipPadding()
-	}
-	if r.isBlock, r.hasData = parseBlockSize(header) > 0, false; r.decodeBlock() {
-		return nil
-	}
-	// The library reports a header that ends inside its file name or comment as io.EOF.
-	if err = r.member.Reset(r.source); errors.Is(err, io.EOF) {
-		return io.ErrUnexpectedEOF
-	}
-	r.member.Multistream(false)
-	// A block that has a wrong size must fail before its first byte, since the ends of the chunks depend on that size.
-	if r.isStreamed = !r.isBlock; r.isBlock && err == nil {
-		if r.decoded, err = io.ReadAll(io.LimitReader(&r.member, maxBlockDataSize+1)); err == nil {
-			r.isStreamed = len(r.decoded) > maxBlockDataSize
-		}
-	}
-	return err
-}
-
-func (r *gzipReader) skipPadding() error {
-	for {
-		value, err := r.source.ReadByte()
-		if err != nil {
-			return err
-		}
-		if value != 0 {
-			return gzip.ErrHeader
-		}
-	}
-}
-
-func (r *gzipReader) decodeBlock() (isDecoded bool) {
-	header, _ := r.source.Peek(bgzfHeaderSize)
-	blockSize := parseBlockSize(header)
-	if blockSize == 0 {
-		return false
-	}
-	block, _ := r.source.Peek(blockSize)
-	decoded, isDecoded := r.decoder.Decompress(block, maxBlockDataSize)
-	if isDecoded {
-		r.decoded = decoded
-		_, _ = r.source.Discard(len(block))
-	}
-	return isDecoded
-}
-
-// parseBlockSize returns 0 unless header is that of a BGZF block.
-func parseBlockSize(header []byte) int {
-	if len(header) < bgzfHeaderSize || string(header[:4]) != "\x1f\x8b\x08\x04" || string(header[10:16]) != "\x06\x00BC\x02\x00" {
-		return 0
-	}
-	return int(binary.LittleEndian.Uint16(header[16:])) + 1
-}
-
-func classifyError(err error) error {
-	_, isCorrupt := errors.AsType[flate.CorruptInputError](err)
-	if isCorrupt || errors.Is(err, gzip.ErrHeader) || errors.Is(err, gzip.ErrChecksum) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return fmt.Errorf("%w: it is truncated or damaged gzip: %w", ErrMalformed, err)
-	}
-	return err
+	return count, err
 }
 
 // openContent returns the uncompressed bytes of the whole file. A file that ends inside gzip's magic number is gzip.
@@ -212,12 +125,12 @@ func (l *Layout) Divide(file *io.SectionReader, chunkSize int64) (chunks []Chunk
 // divideBlocks returns nil unless the whole file is BGZF blocks. It reads only their headers and trailers, which
 // decompression checks later.
 func divideBlocks(file *io.SectionReader, chunkSize int64) (chunks []Chunk, err error) {
-	var buffer [4 + bgzfHeaderSize]byte
+	var buffer [4 + gunzip.BlockHeaderBytes]byte
 	dataSize, header := buffer[:4], buffer[4:]
 	count, _ := file.ReadAt(header, 0)
 	for offset := int64(0); offset < file.Size(); {
-		blockSize := int64(parseBlockSize(header[:count]))
-		if blockSize < bgzfHeaderSize+gzipTrailerSize {
+		blockSize := gunzip.ParseBlockSize(header[:count])
+		if blockSize < gunzip.BlockHeaderBytes+gzipTrailerSize {
 			return nil, nil
 		}
 		if count, _ = file.ReadAt(buffer[:], offset+blockSize-4); count < len(dataSize) {

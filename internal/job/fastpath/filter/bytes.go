@@ -16,7 +16,7 @@ import (
 // maxCompressedBytes is the size of gzip's input buffer, so that the program reads all of an accepted input at once.
 const maxCompressedBytes = 256 << 10
 
-var decoders = sync.Pool{New: func() any { return new(gunzip.Decoder) }}
+var decoders = sync.Pool{New: func() any { return new(gunzip.Reader) }}
 
 func compileCat(_ optionValues, operands []string) Filter {
 	if len(operands) > 0 {
@@ -54,12 +54,12 @@ func compileGzip(options optionValues, operands []string) Filter {
 
 // DecodeGzip decodes input into the memory of buffer, if it is intact and the filter of gzip accepts its size.
 func DecodeGzip(buffer, input []byte) (output []byte, ok bool) {
-	if len(input) > maxCompressedBytes {
+	if len(input) > maxCompressedBytes || !bytes.HasPrefix(input, []byte(gunzip.Magic)) {
 		return buffer[:0], false
 	}
-	decoder := decoders.Get().(*gunzip.Decoder)
+	decoder := decoders.Get().(*gunzip.Reader)
 	defer decoders.Put(decoder)
-	return decoder.DecompressInto(buffer, input, MaxOutputBytes)
+	return decoder.Decompress(buffer, input, MaxOutputBytes)
 }
 
 func compileMD5(_ optionValues, operands []string) Filter { return compileDigest(md5.New(), operands) }

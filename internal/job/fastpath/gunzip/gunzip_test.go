@@ -2,13 +2,19 @@ package gunzip
 
 import (
 	"bytes"
+	"compress/flate"
 	"compress/gzip"
+	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"testing"
+	"testing/iotest"
 
 	"github.com/stretchr/testify/require"
 )
@@ -50,12 +56,12 @@ func runGzip(input []byte, options ...string) ([]byte, error) {
 func TestIntactFilesAreAccepted(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(1, 2))
-	var decoder Decoder
+	decoder, buffer := new(Reader), make([]byte, 2*testMaxSize)
 	for index := range 300 {
 		data := generateData(random, random.IntN(1<<random.IntN(19)))
 		header := gzip.Header{Name: string(bytes.Repeat([]byte("n"), index%3)), Comment: string(bytes.Repeat([]byte("c"), index%2))}
 		if index%5 == 0 {
-			header.Extra = []byte("BC\x02\x00\x00\x00")
+			header.Extra = []byte("XY\x02\x00\x00\x00")
 		}
 		input := compressBytes(data, gzip.HuffmanOnly+index%12, header)
 		if index%4 == 0 {
@@ -63,17 +69,17 @@ func TestIntactFilesAreAccepted(t *testing.T) {
 			require.NoError(t, err)
 			input, data = append(input, second...), slices.Concat(data, data)
 		}
-		output, ok := decoder.Decompress(input, testMaxSize)
+		output, ok := decoder.Decompress(buffer, input, testMaxSize)
 		require.True(t, ok, index)
 		require.True(t, bytes.Equal(data, output), index)
 	}
 }
 
 func TestOutputIsBounded(t *testing.T) {
-	var decoder Decoder
+	decoder, buffer := new(Reader), make([]byte, 2*testMaxSize)
 	for _, level := range []int{gzip.NoCompression, gzip.HuffmanOnly, gzip.BestCompression} {
 		for size := 990; size < 1400; size += 5 {
-			_, ok := decoder.Decompress(compressBytes(make([]byte, size), level, gzip.Header{}), 1000)
+			_, ok := decoder.Decompress(buffer, compressBytes(make([]byte, size), level, gzip.Header{}), 1000)
 			require.Equal(t, size <= 1000, ok, "size %d at level %d", size, level)
 		}
 	}
@@ -83,18 +89,18 @@ func TestOutputIsBounded(t *testing.T) {
 func TestOnlyWhatGzipAcceptsIsAccepted(t *testing.T) {
 	t.Parallel()
 	random := rand.New(rand.NewPCG(3, 4))
-	var decoder Decoder
+	decoder, buffer := new(Reader), make([]byte, 2*testMaxSize)
 	acceptedCount := 0
 	for index := range 60 {
 		intact := compressBytes(generateData(random, random.IntN(600)), index%10, gzip.Header{})
 		for size := range intact {
-			_, ok := decoder.Decompress(intact[:size], testMaxSize)
+			_, ok := decoder.Decompress(buffer, intact[:size], testMaxSize)
 			require.False(t, ok)
 		}
 		for range 40 {
 			input := slices.Clone(intact)
 			input[random.IntN(len(input))] ^= 1 << random.IntN(8)
-			if output, ok := decoder.Decompress(input, testMaxSize); ok {
+			if output, ok := decoder.Decompress(buffer, input, testMaxSize); ok {
 				acceptedCount++
 				expected, err := runGzip(input, "-cd")
 				require.NoError(t, err, "%x", input)
@@ -105,16 +111,107 @@ func TestOnlyWhatGzipAcceptsIsAccepted(t *testing.T) {
 	require.Greater(t, acceptedCount, 20)
 }
 
-func FuzzDecompress(f *testing.F) {
-	for level := range 10 {
-		f.Add(compressBytes(generateData(rand.New(rand.NewPCG(uint64(level), 0)), 100*level), level, gzip.Header{}))
+// runWithBothLoops runs test with the assembly, where there is any, and with the portable code. No other test may run.
+func runWithBothLoops(test func()) {
+	defer func(original bool) { usesSteps = original }(usesSteps)
+	test()
+	usesSteps = false
+	test()
+}
+
+// readAll gives the reader its input in parts of at most readSize bytes.
+func readAll(reader *Reader, input []byte, readSize int) ([]byte, error) {
+	var parts []io.Reader
+	for part := range slices.Chunk(input, readSize) {
+		parts = append(parts, bytes.NewReader(part))
 	}
-	var decoder Decoder
-	f.Fuzz(func(t *testing.T, input []byte) {
-		if output, ok := decoder.Decompress(input, 4<<10); ok {
-			expected, err := runGzip(input, "-cd")
-			require.NoError(t, err)
-			require.Equal(t, string(expected), string(output))
+	reader.Reset(io.MultiReader(parts...))
+	return io.ReadAll(reader)
+}
+
+// requireLibraryResult allows for what only one of the two accepts: padding, long names, and the rules of BGZF and of flags.
+func requireLibraryResult(t *testing.T, reader *Reader, input []byte, readSize int) {
+	var expected []byte
+	library, expectedErr := gzip.NewReader(bytes.NewReader(input))
+	if expectedErr == nil {
+		expected, expectedErr = io.ReadAll(library)
+	}
+	runWithBothLoops(func() {
+		output, err := readAll(reader, input, readSize)
+		switch {
+		case err == nil && expectedErr == nil:
+			require.True(t, bytes.Equal(expected, output))
+		case err == nil:
+			require.True(t, reader.HasPadding() || errors.Is(expectedErr, gzip.ErrHeader), expectedErr)
+		case expectedErr == nil && !bytes.Contains(input, []byte(blockSubfieldHeader)):
+			require.ErrorContains(t, err, "invalid header")
+		}
+	})
+}
+
+func TestReaderEqualsTheLibrary(t *testing.T) {
+	random, reader := rand.New(rand.NewPCG(7, 8)), new(Reader)
+	for index := range 120 {
+		var input []byte
+		for range 1 + random.IntN(3) {
+			data := generateData(random, random.IntN(1<<random.IntN(21)))
+			input = append(input, compressBytes(data, gzip.HuffmanOnly+random.IntN(12), gzip.Header{})...)
+		}
+		readSize := max(1+random.IntN(1<<random.IntN(20)), len(input)/5000)
+		requireLibraryResult(t, reader, input, readSize)
+		if index%2 == 0 {
+			input[random.IntN(len(input))] ^= 1 << random.IntN(8)
+		} else {
+			input = input[:1+random.IntN(len(input))]
+		}
+		requireLibraryResult(t, reader, input, readSize)
+	}
+}
+
+func TestMatchMayNotReachAnEarlierMember(t *testing.T) {
+	data := generateData(rand.New(rand.NewPCG(9, 0)), 3000)
+	first := compressBytes(data, gzip.BestCompression, gzip.Header{})
+	for start := range 100 {
+		// Its checksum is right for a decoder that keeps the first member as its history.
+		content, second := data[10*start:], bytes.NewBuffer(slices.Clone(first[:headerBytes]))
+		writer, _ := flate.NewWriterDict(second, flate.BestCompression, data[:10*start+4+start%20])
+		_, _ = writer.Write(content)
+		require.NoError(t, writer.Close())
+		trailer := compressBytes(content, gzip.NoCompression, gzip.Header{})
+		input := slices.Concat(first, second.Bytes(), trailer[len(trailer)-trailerBytes:])
+		runWithBothLoops(func() {
+			reader := new(Reader)
+			_, ok := reader.Decompress(nil, input, 10_000)
+			require.False(t, ok)
+			require.ErrorIs(t, reader.err, errInvalidData)
+		})
+	}
+}
+
+func TestErrorOfTheSourceIsNoDamage(t *testing.T) {
+	input := compressBytes(generateData(rand.New(rand.NewPCG(9, 1)), 500), gzip.BestSpeed, gzip.Header{Name: "name"})
+	reader := new(Reader)
+	for size := range len(input) + 1 {
+		reader.Reset(io.MultiReader(bytes.NewReader(input[:size]), iotest.ErrReader(os.ErrClosed)))
+		_, err := io.ReadAll(reader)
+		require.ErrorIs(t, err, os.ErrClosed, size)
+	}
+}
+
+func FuzzReader(f *testing.F) {
+	for level := range 10 {
+		f.Add(compressBytes(generateData(rand.New(rand.NewPCG(uint64(level), 0)), 200*level), level, gzip.Header{}), uint8(level))
+	}
+	reader := new(Reader)
+	f.Fuzz(func(t *testing.T, input []byte, readSize uint8) {
+		requireLibraryResult(t, reader, input, 1+int(readSize)*int(readSize))
+		// A mutation seldom keeps its checksum, so the data before that is compared too.
+		if len(input) > headerBytes {
+			content, err := io.ReadAll(flate.NewReader(bytes.NewReader(input[headerBytes:])))
+			output, _ := readAll(reader, slices.Concat([]byte(Magic), make([]byte, headerBytes-len(Magic)), input[headerBytes:]), 1<<20)
+			if err == nil && len(content) > 0 && len(content) < chunkBytes && len(output) == 0 {
+				require.Equal(t, string(content), string(reader.output[:reader.size]))
+			}
 		}
 	})
 }
@@ -138,10 +235,10 @@ func BenchmarkDecompress(b *testing.B) {
 			}
 			inputs[index] = compressBytes(text[:size], level, gzip.Header{})
 		}
-		var decoder Decoder
+		decoder, buffer := new(Reader), make([]byte, 2*testMaxSize)
 		var reader gzip.Reader
 		for name, decompress := range map[string]func([]byte){
-			"Decoder":       func(input []byte) { decoder.Decompress(input, testMaxSize) },
+			"Decoder":       func(input []byte) { decoder.Decompress(buffer, input, testMaxSize) },
 			"compress/gzip": func(input []byte) { _ = reader.Reset(bytes.NewReader(input)); _, _ = io.Copy(io.Discard, &reader) },
 		} {
 			b.Run(fmt.Sprint("level=", level, "/", name), func(b *testing.B) {
@@ -151,5 +248,28 @@ func BenchmarkDecompress(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+var benchmarkFiles = flag.String("gunzip.files", "", "pattern of the gzip files for BenchmarkFiles")
+
+func BenchmarkFiles(b *testing.B) {
+	paths, err := filepath.Glob(*benchmarkFiles)
+	require.NoError(b, err)
+	reader := new(Reader)
+	for _, path := range paths {
+		input, err := os.ReadFile(path)
+		require.NoError(b, err)
+		b.Run(filepath.Base(path), func(b *testing.B) {
+			for b.Loop() {
+				reader.Reset(bytes.NewReader(input))
+				size := 0
+				for chunk, err := reader.Next(); !errors.Is(err, io.EOF); chunk, err = reader.Next() {
+					require.NoError(b, err)
+					size += len(chunk)
+				}
+				b.SetBytes(int64(size))
+			}
+		})
 	}
 }

@@ -59,55 +59,70 @@ func buildSymbolEntries() (literals [literalSymbolCount]entry, distances [distan
 	return literals, distances
 }
 
+// codedSymbol has a symbol's code in the order in which the input has its bits.
+type codedSymbol struct {
+	entry
+	code uint32
+}
+
 // huffmanCode is a canonical Huffman code.
 type huffmanCode struct {
 	// table is indexed by the next bits of the input. It holds zero for a longer code.
 	table [1 << tableBits]entry
-	// counts is indexed by code length, and sorted holds the symbols in the order of their codes.
-	counts [maxCodeBits + 1]int
-	sorted [literalSymbolCount]entry
+	// sorted holds the symbols in the order of their codes. The other arrays are indexed by code length.
+	sorted     [literalSymbolCount]codedSymbol
+	offsets    [maxCodeBits + 2]int
+	firstCodes [maxCodeBits + 1]int
 }
 
 // build accepts a complete code, and with allowsSingle also one with at most a single symbol, of one bit.
 func (c *huffmanCode) build(lengths []byte, symbols []entry, allowsSingle bool) bool {
-	clear(c.counts[:])
+	var counts [maxCodeBits + 1]int
 	for _, length := range lengths {
-		c.counts[length]++
+		if length > 0 {
+			counts[length&maxCodeBits]++
+		}
 	}
-	var offsets [maxCodeBits + 2]int
-	unusedCodes := 1
-	for length := 1; length <= maxCodeBits && unusedCodes >= 0; length++ {
-		offsets[length+1], unusedCodes = offsets[length]+c.counts[length], 2*unusedCodes-c.counts[length]
+	code := 0
+	for length := 1; length <= maxCodeBits; length++ {
+		c.offsets[length+1], c.firstCodes[length] = c.offsets[length]+counts[length], 2*code
+		code = 2*code + counts[length]
 	}
-	if symbolCount := len(lengths) - c.counts[0]; unusedCodes != 0 && (!allowsSingle || symbolCount > 1 || symbolCount != c.counts[1]) {
+	isSingle := c.offsets[maxCodeBits+1] == counts[1] && counts[1] <= 1
+	if code != 1<<maxCodeBits && (!allowsSingle || !isSingle) {
 		return false
 	}
+	offsets := c.offsets
 	for symbol, length := range lengths {
 		if length > 0 {
-			c.sorted[offsets[length]] = symbols[symbol].withCodeBits(int(length))
+			index := offsets[length]
+			reversed := bits.Reverse16(uint16(c.firstCodes[length]+index-c.offsets[length])) >> (16 - length)
+			c.sorted[index] = codedSymbol{symbols[symbol].withCodeBits(int(length)), uint32(reversed)}
 			offsets[length]++
 		}
 	}
-	// Each step doubles the table, which repeats the shorter codes for both values of the new bit.
+	// Each round doubles the table, which repeats the shorter codes for both values of the new bit.
 	c.table[0] = 0
-	for length, code, index := 1, 0, 0; length <= tableBits; length, code = length+1, 2*code {
+	for length := 1; length <= tableBits; length++ {
 		copy(c.table[1<<(length-1):], c.table[:1<<(length-1)])
-		for range c.counts[length] {
-			c.table[bits.Reverse16(uint16(code))>>(16-length)] = c.sorted[index]
-			code, index = code+1, index+1
+		for _, symbol := range c.listSymbols(length) {
+			c.table[symbol.code&tableMask] = symbol.entry
 		}
 	}
 	return true
 }
 
-// findEntry decodes a code of any length, bit by bit.
+func (c *huffmanCode) listSymbols(codeBits int) []codedSymbol {
+	return c.sorted[c.offsets[codeBits]:c.offsets[codeBits+1]]
+}
+
+// findEntry decodes a code that the table lacks.
 func (c *huffmanCode) findEntry(input uint64) entry {
-	code, index := 0, 0
-	for _, count := range c.counts[1:] {
-		if code, input = 2*code+int(input&1), input>>1; code < count {
-			return c.sorted[index+code]
+	reversed := int(bits.Reverse16(uint16(input)))
+	for length := tableBits + 1; length <= maxCodeBits; length++ {
+		if index := c.offsets[length] + reversed>>(16-length) - c.firstCodes[length]; index < c.offsets[length+1] {
+			return c.sorted[index].entry
 		}
-		code, index = code-count, index+count
 	}
 	return 0
 }
