@@ -91,6 +91,9 @@ func Start(config Config) (*Node, error) {
 	return n, nil
 }
 
+// GetBudget returns the node's credit. Only Run measures the CPU for it.
+func (n *Node) GetBudget() *credit.Budget { return n.budget }
+
 // Close stops the node gracefully. It is idempotent.
 func (n *Node) Close() (err error) {
 	n.closeOnce.Do(func() {

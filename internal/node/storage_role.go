@@ -35,7 +35,7 @@ func (n *Node) openSandboxes() error {
 		return nil
 	}
 	if n.config.TaskSimulator != nil {
-		n.taskResources = agent.Resources{Millicores: 4000, MemoryBytes: 16 << 30, DiskBytes: 1 << 40}
+		n.taskResources = agent.Resources{Millicores: 1000 * uint64(cmp.Or(n.config.TaskSlots, 4)), MemoryBytes: 16 << 30, DiskBytes: 1 << 40}
 		return nil
 	}
 	if err := n.prepareSandboxes(); err != nil {

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"time"
 
@@ -58,6 +59,10 @@ type Layout struct {
 	CheckpointBytes int64
 	// PacedByteRate is that of consensus.Config.
 	PacedByteRate int64
+	// ExtraMetadataNodeCount is added to each data site and to the witness.
+	ExtraMetadataNodeCount int
+	// Configure, unless nil, may change a node's configuration before each start.
+	Configure func(*node.Config)
 }
 
 func (l Layout) omitSpare(nodeCount int) int {
@@ -85,9 +90,9 @@ func NewCluster(ctx context.Context, directory string, seed uint64, layout Layou
 	c := &Cluster{ctx: ctx, directory: directory, layout: layout, images: imageStore{random: rand.New(rand.NewPCG(seed, 1))}}
 	c.network.maxDelaySpike = layout.MaxDelaySpike
 	for _, site := range dataSites {
-		c.addMachines(site, clusterpb.Role_ROLE_METADATA, layout.omitSpare(3))
+		c.addMachines(site, clusterpb.Role_ROLE_METADATA, layout.omitSpare(3)+layout.ExtraMetadataNodeCount)
 	}
-	c.addMachines(devcluster.Witness, clusterpb.Role_ROLE_METADATA, 1)
+	c.addMachines(devcluster.Witness, clusterpb.Role_ROLE_METADATA, 1+layout.ExtraMetadataNodeCount)
 	var metadataNodes []cluster.MetadataNode
 	for _, m := range c.machines {
 		metadataNodes = append(metadataNodes, cluster.MetadataNode{Name: m.Name, Site: m.Site, Address: m.Address})
@@ -206,7 +211,12 @@ func (c *Cluster) startMachine(m *machine) (err error) {
 	if m.HTTPAddress != "" {
 		config.HTTPListener = c.network.listen(self, m.HTTPAddress)
 	}
-	if m.node, err = node.Start(config); err != nil {
+	if c.layout.Configure != nil {
+		c.layout.Configure(&config)
+	}
+	// The node's goroutines inherit the label, so a profile can be split by role.
+	pprof.Do(c.ctx, pprof.Labels("role", m.Roles[0]), func(context.Context) { m.node, err = node.Start(config) })
+	if err != nil {
 		return fmt.Errorf("start %s: %w", m.Name, err)
 	}
 	return nil

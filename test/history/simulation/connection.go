@@ -159,4 +159,9 @@ func (c *connection) RemoteAddr() net.Addr { return newAddress(c.peer.Node) }
 
 func (c *connection) IsPeerControlPlane() bool { return c.peer.isControlPlane }
 
-func (c *connection) ObserveRequest(request any) { c.network.trap.holdIfMatch(c.peer, c.self, request) }
+func (c *connection) ObserveRequest(request any) {
+	if observe := c.network.observeRequest; observe != nil {
+		observe(request)
+	}
+	c.network.trap.holdIfMatch(c.peer, c.self, request)
+}

@@ -33,6 +33,8 @@ type network struct {
 	listeners     sync.Map // address -> *listener
 	maxDelaySpike time.Duration
 	trap          trap
+	// observeRequest, unless nil, sees each request before its handler.
+	observeRequest func(request any)
 }
 
 type listener struct {
