@@ -36,7 +36,7 @@ func callJob[Reply any](ctx context.Context, c *Client, id string, r request, bo
 
 // checkEncoding rejects the text that JSON encoding would silently alter.
 func checkEncoding(spec *api.JobSpec) error {
-	others := []string{spec.Output, spec.OutputSuffix, spec.Init, spec.Publish}
+	others := []string{spec.Output, spec.OutputSuffix, spec.Init, spec.Publish, spec.Name}
 	for _, phase := range spec.Phases {
 		others = append(others, phase.Command)
 	}
@@ -113,7 +113,7 @@ func (c *Client) WaitJob(ctx context.Context, id string, options WaitOptions) (*
 	for {
 		status, err := c.pollJob(ctx, id, cmp.Or(options.Interval, defaultPollInterval))
 		switch {
-		case err == nil && status.State != api.JobRunning:
+		case err == nil && status.State.IsFinal():
 			return status, nil
 		case err == nil:
 			if options.OnStatus != nil {

@@ -89,7 +89,10 @@ func printJobStatus(output io.Writer, status *api.JobStatus) error {
 	table := newTable(output)
 	printRow(table, "id", status.ID)
 	printRow(table, "state", status.State)
-	for _, optional := range [][2]string{{"waiting", status.Waiting}, {"error", status.Error}, {"retry of", status.RetryOf}, {"publish", status.Publish}} {
+	for _, optional := range [][2]string{
+		{"name", status.Name}, {"after", strings.Join(status.After, " ")}, {"waiting", status.Waiting},
+		{"error", status.Error}, {"retry of", status.RetryOf}, {"publish", status.Publish},
+	} {
 		if optional[1] != "" {
 			printRow(table, optional[0], optional[1])
 		}

@@ -55,6 +55,9 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 			return err
 		})
 	f.assets = addSandboxFlags(command, &f.spec.Image, &f.spec.Init, &f.spec.Sidecars, &f.spec.Environment, &f.spec.Limits)
+	addPhaseSettingFlags(flags, &f.spec)
+	addMaximumFlags(flags, &f.spec.MaxTasks, &f.spec.MaxMemoryBytes)
+	flags.StringVar(&f.spec.Name, "name", "", "label the job with `TEXT`")
 	flags.BoolVar(&f.spec.AllowPartial, "allow-partial", false, "run reduce phases even though some inputs failed")
 	flags.BoolVar(&f.spec.AllowDamagedInputs, "allow-damaged-inputs", false, allowDamagedInputsUsage)
 	flags.BoolVar(&f.dryRun, "dry-run", false, "print the input count, bytes and missing objects, and run nothing")
@@ -164,39 +167,13 @@ func (f *jobFlags) validateCombination() error {
 func addSandboxFlags(command *cobra.Command, image, init *string, sidecars, environment *[]string, limits *api.Limits) *[]string {
 	flags := command.Flags()
 	flags.Func("image", "run in the image `NAME[@sha256:DIGEST]`, or on the host (default: the cluster's default image)",
-		func(text string) error {
-			// An unset variable must not select the default image.
-			if *image = text; text == "" {
-				return errors.New("the image is empty")
-			}
-			return nil
-		})
+		newTextParser(image))
 	assets := flags.StringArray("asset", nil, "present the file or directory `PATH_OR_URL` read-only in the working directory under its last name")
 	flags.StringVar(init, "init", "", "run `CMD` once on each node; every task sees the files that it leaves")
 	flags.StringArrayVar(sidecars, "sidecar", nil, "also present KEY+`SUFFIX`, or for OLD=NEW the key with its suffix replaced")
 	flags.StringArrayVar(environment, "env", nil, "set `NAME=VALUE` in every task")
-	addLimitFlags(command, limits)
+	addLimitFlags(flags, limits)
 	return assets
-}
-
-func addLimitFlags(command *cobra.Command, limits *api.Limits) {
-	flags := command.Flags()
-	flags.Func("cpu", "give each task `N` cores, such as 0.1 or 4 (default 1)", func(text string) (err error) {
-		if limits.CPU, err = strconv.ParseFloat(text, 64); err != nil || !(limits.CPU > 0) || math.IsInf(limits.CPU, 0) {
-			return errors.New("expected a positive number")
-		}
-		return nil
-	})
-	flags.Func("memory", "limit each task's memory to `SIZE` (default 1GiB)", newSizeParser(&limits.MemoryBytes))
-	flags.Func("disk", "limit each task's scratch space to `SIZE` (default 8GiB)", newSizeParser(&limits.DiskBytes))
-	flags.Func("timeout", "limit each task's run time to `DURATION` (default 24h)", func(text string) error {
-		duration, err := api.ParseDuration(text)
-		if err != nil || duration <= 0 {
-			return errors.New("expected a positive duration such as 90s, 30m, 12h or 2d")
-		}
-		limits.TimeoutSeconds = duration.Seconds()
-		return nil
-	})
 }
 
 func newSizeParser(byteCount *int64) func(string) error {

@@ -32,7 +32,8 @@ func newJobRetryCommand() *cobra.Command {
 		"runs the other inputs and reduces over all. A limit that is not given keeps its value.\n" +
 		"To read an input that has been replaced since, or to change a command, submit a new job."
 	command.Example = `  mobula job wait "$(mobula job retry --memory 8GiB $id)"`
-	addLimitFlags(command, &request.Limits)
+	addLimitFlags(command.Flags(), &request.Limits)
+	addMaximumFlags(command.Flags(), &request.MaxTasks, &request.MaxMemoryBytes)
 	command.Flags().BoolVar(&request.AllowPartial, "allow-partial", false, "run reduce phases even if inputs fail again")
 	command.Flags().BoolVar(&request.AllowDamagedInputs, "allow-damaged-inputs", false, allowDamagedInputsUsage)
 	asJSON = addJSONFlag(command)

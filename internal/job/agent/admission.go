@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 )
 
@@ -20,9 +21,21 @@ const (
 	shellMillicores = 10
 )
 
-// getCharge returns what the job's next task occupies. Only limits that the user gave reserve memory or disk.
+// getNextReservation returns that of the job's first queued attempt, or else that of its current stage.
+func (j *jobState) getNextReservation() *jobpb.Limits {
+	if len(j.queue) > 0 && j.queue[0].reservation != nil {
+		return j.queue[0].reservation
+	}
+	return cmp.Or(j.stageReservation, j.plan.Limits)
+}
+
+// getCharge returns what the job's next task occupies.
 func (j *jobState) getCharge(capacity Resources) Resources {
-	limits := j.plan.Limits
+	return j.computeCharge(j.getNextReservation(), capacity)
+}
+
+// computeCharge returns what a task with these limits occupies. Only limits that the user gave reserve memory or disk.
+func (j *jobState) computeCharge(limits *jobpb.Limits, capacity Resources) Resources {
 	charge := Resources{limits.GetMillicores(), limits.GetMemoryBytes(), limits.GetDiskBytes()}
 	if charge.Millicores == 0 && j.shell != nil {
 		charge.Millicores = shellMillicores
@@ -50,8 +63,8 @@ type allocator struct {
 	memoryLimitSum uint64
 }
 
-func (j *jobState) getMemoryLimit() uint64 {
-	return cmp.Or(j.plan.Limits.GetMemoryBytes(), jobplan.DefaultMemoryBytes)
+func getMemoryLimit(charge Resources) uint64 {
+	return cmp.Or(charge.MemoryBytes, jobplan.DefaultMemoryBytes)
 }
 
 func (a *allocator) getHeadroomLimit() (millicores uint64) {
@@ -60,27 +73,32 @@ func (a *allocator) getHeadroomLimit() (millicores uint64) {
 
 // fitsHeadroom reports whether j's next task may start although the node's cores are taken.
 func (a *allocator) fitsHeadroom(j *jobState) bool {
-	if j.runningCount > 0 || j.plan.Limits.GetMillicores() > 0 {
+	if j.runningCount > 0 || j.getNextReservation().GetMillicores() > 0 {
 		return false
 	}
-	limit := a.capacity
+	limit, charge := a.capacity, j.getCharge(a.capacity)
 	limit.Millicores = a.getHeadroomLimit()
-	if a.memoryLimitSum+j.getMemoryLimit() <= a.capacity.MemoryBytes && time.Since(a.lastStartAt) >= stallTimeout {
+	if a.memoryLimitSum+getMemoryLimit(charge) <= a.capacity.MemoryBytes && time.Since(a.lastStartAt) >= stallTimeout {
 		limit.Millicores = max(limit.Millicores, maxLoadFactor*a.capacity.Millicores)
 	}
-	return a.used.add(j.getCharge(a.capacity)).fitsIn(limit)
+	return a.used.add(charge).fitsIn(limit)
 }
 
+// acquire charges the job's next task.
 func (a *allocator) acquire(j *jobState) Resources {
 	charge := j.getCharge(a.capacity)
+	a.acquireCharge(j, charge)
+	return charge
+}
+
+func (a *allocator) acquireCharge(j *jobState, charge Resources) {
 	a.used = a.used.add(charge)
 	a.usedByUser[j.plan.OwnerId] = a.usedByUser[j.plan.OwnerId].add(charge)
 	a.startCount++
-	if a.memoryLimitSum += j.getMemoryLimit(); a.used.Millicores <= a.getHeadroomLimit() {
+	if a.memoryLimitSum += getMemoryLimit(charge); a.used.Millicores <= a.getHeadroomLimit() {
 		a.lastStartAt = time.Now()
 	}
 	j.runningCount, j.lastStart = j.runningCount+1, a.startCount
-	return charge
 }
 
 func (a *allocator) release(j *jobState, charge Resources) {
@@ -89,7 +107,7 @@ func (a *allocator) release(j *jobState, charge Resources) {
 		delete(a.usedByUser, j.plan.OwnerId)
 	}
 	j.runningCount--
-	a.memoryLimitSum -= j.getMemoryLimit()
+	a.memoryLimitSum -= getMemoryLimit(charge)
 }
 
 // precedes orders jobs by their users' dominant shares, then by their own running tasks,

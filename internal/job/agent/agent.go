@@ -195,8 +195,8 @@ func (a *Agent) admitAttempt() *attempt {
 		return nil
 	}
 	t := j.queue[0]
-	j.queue[0], j.queue = nil, j.queue[1:]
 	t.charge, t.startedAt = a.allocator.acquire(j), time.Now()
+	j.queue[0], j.queue = nil, j.queue[1:]
 	t.ctx, t.cancel = context.WithCancel(j.ctx)
 	j.started = append(j.started, t.id)
 	t.followers = a.takeFollowers(t)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -25,7 +26,7 @@ func newAllocatorFixture(coreCount uint64) *allocatorFixture {
 }
 
 func (f *allocatorFixture) addJob(ownerID uint64, limits *jobpb.Limits) *jobState {
-	j := &jobState{plan: &jobpb.Plan{OwnerId: ownerID, Limits: limits}, queue: make([]*attempt, 1000)}
+	j := &jobState{plan: &jobpb.Plan{OwnerId: ownerID, Limits: limits}, queue: slices.Repeat([]*attempt{{}}, 1000)}
 	f.jobs[fmt.Sprint(len(f.jobs))] = j
 	return j
 }

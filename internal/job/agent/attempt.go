@@ -81,7 +81,7 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 		return nil, err
 	}
 	result, err := a.runTask(t, &t.output)
-	if err != nil {
+	if err = cmp.Or(err, t.raiseMemory(result.GetFailure())); err != nil {
 		return nil, err
 	}
 	t.markFinished()

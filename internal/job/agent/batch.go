@@ -31,6 +31,9 @@ var batchBuffers = sync.Pool{New: func() any { return new(batchBuffer) }}
 // canBatch reports whether the attempt is one command over one small copy in this node's store.
 func (a *Agent) canBatch(t *attempt) bool {
 	plan, source := t.job.plan, t.task.Input.GetObject().GetBlob()
+	if t.task.RaisedMemoryBytes > 0 {
+		return false
+	}
 	return t.batchResult == nil && t.task.Stage == 0 && !t.isRemote && t.task.Reused == nil && len(t.task.Sidecars) == 0 &&
 		source.GetSize() > 0 && source.Size <= sandbox.MaxBatchBytes/2 && a.findLocalCopy(source) != nil &&
 		len(plan.Stages[0].Commands) == 1 && !plan.Stages[0].ReadsFiles && plan.PieceSize == 0 && a.config.Sandboxes != nil
@@ -77,8 +80,8 @@ func (a *Agent) runBatch(leader *attempt) {
 }
 
 func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult, isDeclined bool, duration time.Duration) {
-	j, ctx := members[0].job, members[0].ctx
-	box, err := a.acquireSandbox(ctx, j)
+	j, ctx, key := members[0].job, members[0].ctx, members[0].getSandboxKey(0)
+	box, err := a.acquireSandbox(ctx, j, key)
 	if err != nil {
 		return nil, true, 0
 	}
@@ -89,7 +92,7 @@ func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult,
 		pinned := t.task.Input
 		data, err := a.readSmallCopy(pinned.Object.Blob, buffer.record[:])
 		if err != nil {
-			a.sandboxes.put(j, box)
+			a.sandboxes.put(j, key, box)
 			return nil, true, 0
 		}
 		contents = append(contents, data...)
@@ -99,7 +102,7 @@ func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult,
 	if results, isDeclined, err = box.RunBatch(ctx, j.plan.Stages[0].Commands[0], inputs); err != nil {
 		box.Close()
 	} else {
-		a.sandboxes.put(j, box)
+		a.sandboxes.put(j, key, box)
 	}
 	return results, isDeclined, time.Since(start)
 }

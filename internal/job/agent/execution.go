@@ -98,7 +98,7 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	e.stdout.output = stageOutput
 	observed := &e.observed
 	observed.Command, observed.Fault = e.runStage(&e.stdout)
-	observed.StallDuration, observed.Timeout = e.stdout.stalls.getDuration(), getTimeout(e.plan.Limits)
+	observed.StallDuration = e.stdout.stalls.getDuration()
 	e.finishInputs()
 	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
 		observed.RefusedOutput = jobplan.NewFailure(api.LineTooLong, "%v", partitions.err)
@@ -311,22 +311,9 @@ func (e *execution) startPipedInput(reader, writer io.Closer, produce func(conte
 	})
 }
 
-// runCommands runs the stage's commands back to back in one sandbox. Each one's output is the input of the next.
-func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *jobpb.Failure, err error) {
+// runCommands runs the stage's commands back to back. Each one's output is the input of the next.
+func (e *execution) runCommands(next sandbox.Task, output io.Writer) (*jobpb.Failure, error) {
 	j, stage := e.attempt.job, e.plan.Stages[e.attempt.task.Stage]
-	start := time.Now()
-	box, err := e.agent.acquireSandbox(e.ctx, j)
-	e.attempt.setupDuration = time.Since(start)
-	if err != nil {
-		return nil, err
-	}
-	defer func() {
-		if err != nil {
-			box.Close()
-		} else {
-			e.agent.sandboxes.put(j, box)
-		}
-	}()
 	inputName := cmp.Or(jobplan.GetFileName(e.attempt.task.Input.GetKey()), "input")
 	if e.piece != nil {
 		inputName = e.piece.Name
@@ -334,9 +321,6 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 	for index, command := range stage.Commands {
 		var intermediate *spool
 		next.Command, next.Stdout, next.Stderr = command, output, &e.stderr
-		if j.shell != nil {
-			next.Shell = j.shell.markStarted()
-		}
 		if index < len(stage.Commands)-1 {
 			intermediate = e.newSpool()
 			next.Stdout = intermediate
@@ -346,7 +330,8 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			next.FileDirectory = e.agent.config.Directory
 		}
 		next.ObservesStdin = j.observesStdin.Load()
-		taskError, err := j.commands.runTask(e, box, next)
+		key := e.attempt.getSandboxKey(stage.FirstPhase + uint32(index))
+		taskError, err := e.runCommand(key, next)
 		if errors.Is(err, sandbox.ErrUnknownStdinReaders) {
 			j.observesStdin.Store(true)
 			err = replacementError{proto.CloneOf(&e.attempt.task)}
@@ -361,7 +346,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 			if len(stage.Commands) > 1 {
 				taskError.Message = fmt.Sprintf("phase %d: %s", int(stage.FirstPhase)+index, taskError.Message)
 			}
-			return convertTaskError(taskError), nil
+			return convertTaskError(taskError, key), nil
 		}
 		if intermediate != nil {
 			if err := errors.Join(intermediate.finish(0o444), e.recordFileChecksums()); err != nil {
@@ -374,6 +359,23 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (failure *j
 	return nil, nil
 }
 
-func convertTaskError(failure *api.TaskError) *jobpb.Failure {
-	return &jobpb.Failure{Code: string(failure.Code), ExitCode: int32(failure.ExitCode), Message: failure.Message, Stderr: failure.Stderr}
+// runCommand runs task in one of the job's sandboxes with this key.
+func (e *execution) runCommand(key sandboxKey, task sandbox.Task) (*api.TaskError, error) {
+	j, start := e.attempt.job, time.Now()
+	box, err := e.agent.acquireSandbox(e.ctx, j, key)
+	e.attempt.setupDuration += time.Since(start)
+	if err != nil {
+		return nil, err
+	}
+	if j.shell != nil {
+		task.Shell = j.shell.markStarted()
+	}
+	e.observed.Timeout = key.limits.Timeout
+	failure, err := j.commands.runTask(e, box, task)
+	if err != nil {
+		box.Close()
+	} else {
+		e.agent.sandboxes.put(j, key, box)
+	}
+	return failure, err
 }

@@ -96,9 +96,8 @@ func (a *Agent) openImageCache() (err error) {
 	return nil
 }
 
-// getRoot returns the root of the job's sandboxes, and fetches its image if the node lacks it.
-func (a *Agent) getRoot(j *jobState) (sandbox.Root, error) {
-	reference := jobplan.GetImage(j.plan)
+// getRoot returns the root of the job's sandboxes with this image, and fetches that if the node lacks it.
+func (a *Agent) getRoot(j *jobState, reference *clusterpb.Image) (sandbox.Root, error) {
 	if reference.GetDigest() == "" {
 		return sandbox.Root{}, nil
 	}

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -29,7 +30,7 @@ func (a *Agent) produceInitOutcome(t *attempt) (*jobpb.Outcome, error) {
 	if errors.Is(err, shuffle.ErrUnavailable) {
 		result, err = &jobpb.InitResult{Failure: jobplan.NewFailure(api.InputUnavailable, "%v", err)}, nil
 	}
-	if err != nil {
+	if err = cmp.Or(err, t.raiseMemory(result.GetFailure())); err != nil {
 		return nil, err
 	}
 	if t.markFinished(); result.Failure != nil {
@@ -45,7 +46,8 @@ func (a *Agent) packInitFiles(t *attempt, archive *spool) (*jobpb.InitResult, er
 	if a.config.Sandboxes == nil {
 		return &jobpb.InitResult{}, nil
 	}
-	spec, err := a.newSandboxSpec(t.job)
+	key := t.getSandboxKey(jobplan.InitPhase)
+	spec, err := a.newSandboxSpec(t.job, key)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +60,7 @@ func (a *Agent) packInitFiles(t *attempt, archive *spool) (*jobpb.InitResult, er
 	box.Close()
 	directory, failure := spec.JobFiles.GetInitResult()
 	if failure != nil {
-		return &jobpb.InitResult{Failure: convertTaskError(failure)}, nil
+		return &jobpb.InitResult{Failure: convertTaskError(failure, key)}, nil
 	}
 	packed, err := image.PackDirectory(t.ctx, directory, archive)
 	if errors.Is(err, imagefile.ErrInvalid) {

@@ -60,7 +60,7 @@ func (a *Agent) summarizeChunk(
 }
 
 // acquireIdleSlot takes a slot for a piece if no task waits for it, and returns its release or nil.
-func (a *Agent) acquireIdleSlot(j *jobState) (release func()) {
+func (a *Agent) acquireIdleSlot(j *jobState, raisedMemoryBytes uint64) (release func()) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	for _, other := range a.jobs {
@@ -68,10 +68,12 @@ func (a *Agent) acquireIdleSlot(j *jobState) (release func()) {
 			return nil
 		}
 	}
-	if j.ctx.Err() != nil || !a.allocator.used.add(j.getCharge(a.allocator.capacity)).fitsIn(a.allocator.capacity) {
+	reservation := jobplan.GetReservation(j.plan, &jobpb.Task{RaisedMemoryBytes: raisedMemoryBytes})
+	charge := j.computeCharge(reservation, a.allocator.capacity)
+	if j.ctx.Err() != nil || !a.allocator.used.add(charge).fitsIn(a.allocator.capacity) {
 		return nil
 	}
-	charge := a.allocator.acquire(j)
+	a.allocator.acquireCharge(j, charge)
 	return func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -125,7 +127,7 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 	output = a.newSpool()
 	// An empty input runs once, as it does unsplit.
 	if content := input.getFile(getPieceName(request.Input.Key)); request.IsFirst || content.Path != "" || len(content.Data) > 0 {
-		t := &attempt{job: j, task: jobpb.Task{Input: request.Input}, ctx: ctx}
+		t := &attempt{job: j, task: jobpb.Task{Input: request.Input, RaisedMemoryBytes: request.RaisedMemoryBytes}, ctx: ctx}
 		response.Result, err = (&execution{agent: a, attempt: t, plan: j.plan, ctx: ctx, piece: &content}).produceOutput(output)
 		if err = cmp.Or(err, input.verifyContent()); err != nil {
 			a.discardStagedFiles(t)
@@ -179,7 +181,7 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	if err != nil {
 		return nil, err
 	}
-	release := a.acquireIdleSlot(j)
+	release := a.acquireIdleSlot(j, request.RaisedMemoryBytes)
 	if release == nil {
 		return nil, rpc.Errorf(rpc.Overloaded, "node %s has no idle slot", a.self.Name)
 	}

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
@@ -20,8 +21,27 @@ const (
 	maxTurnDuration = 10 * time.Second
 )
 
+// sandboxKey is what can differ between the sandboxes of one job.
+type sandboxKey struct {
+	limits sandbox.Limits
+	// image is one of the plan's. It has no digest for the host.
+	image *clusterpb.Image
+}
+
+// getSandboxKey describes the sandbox for one of the attempt's phases, or for jobplan.InitPhase.
+func (t *attempt) getSandboxKey(phase uint32) sandboxKey {
+	limits := jobplan.GetPhaseLimits(t.job.plan, phase, t.task.RaisedMemoryBytes)
+	return sandboxKey{image: jobplan.GetPhaseImage(t.job.plan, phase), limits: sandbox.Limits{
+		CPU:         float64(cmp.Or(limits.GetMillicores(), jobplan.DefaultMillicores)) / 1000,
+		MemoryBytes: int64(jobplan.GetMemoryLimit(limits)),
+		DiskBytes:   int64(cmp.Or(limits.GetDiskBytes(), jobplan.DefaultDiskBytes)),
+		Timeout:     cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, jobplan.DefaultTimeout),
+	}}
+}
+
 type idleSandbox struct {
 	job     *jobState
+	key     sandboxKey
 	sandbox *sandbox.Sandbox
 	since   time.Time
 }
@@ -36,12 +56,12 @@ type sandboxPool struct {
 	idle  []idleSandbox
 }
 
-// take returns nil if the job has no idle sandbox.
-func (p *sandboxPool) take(j *jobState) *sandbox.Sandbox {
+// take returns nil if the job has no idle sandbox with this key.
+func (p *sandboxPool) take(j *jobState, key sandboxKey) *sandbox.Sandbox {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index, idle := range slices.Backward(p.idle) {
-		if idle.job == j {
+		if idle.job == j && idle.key == key {
 			p.idle = slices.Delete(p.idle, index, index+1)
 			return idle.sandbox
 		}
@@ -49,7 +69,7 @@ func (p *sandboxPool) take(j *jobState) *sandbox.Sandbox {
 	return nil
 }
 
-func (p *sandboxPool) put(j *jobState, used *sandbox.Sandbox) {
+func (p *sandboxPool) put(j *jobState, key sandboxKey, used *sandbox.Sandbox) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	// A job is cancelled before its idle sandboxes are closed, so this check under the mutex leaves none behind.
@@ -57,7 +77,7 @@ func (p *sandboxPool) put(j *jobState, used *sandbox.Sandbox) {
 		p.group.Go(used.Close)
 		return
 	}
-	if p.idle = append(p.idle, idleSandbox{j, used, time.Now()}); len(p.idle) > p.maxIdleCount {
+	if p.idle = append(p.idle, idleSandbox{j, key, used, time.Now()}); len(p.idle) > p.maxIdleCount {
 		p.group.Go(p.idle[0].sandbox.Close)
 		p.idle = slices.Delete(p.idle, 0, 1)
 	}
@@ -76,11 +96,11 @@ func (p *sandboxPool) closeIdle(isSelected func(idleSandbox) bool) {
 }
 
 // acquireSandbox returns a warm sandbox of the job, or a new one.
-func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandbox, error) {
-	if warm := a.sandboxes.take(j); warm != nil {
+func (a *Agent) acquireSandbox(ctx context.Context, j *jobState, key sandboxKey) (*sandbox.Sandbox, error) {
+	if warm := a.sandboxes.take(j, key); warm != nil {
 		return warm, nil
 	}
-	spec, err := a.newSandboxSpec(j)
+	spec, err := a.newSandboxSpec(j, key)
 	if j.shell != nil {
 		spec.Init = j.plan.Init // Its one sandbox runs the command itself.
 	} else if err == nil && j.plan.Init != "" {
@@ -95,22 +115,15 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState) (*sandbox.Sandb
 }
 
 // newSandboxSpec fetches the job's image and assets. It leaves out the init command and its files.
-func (a *Agent) newSandboxSpec(j *jobState) (sandbox.Spec, error) {
-	root, err := a.getRoot(j)
+func (a *Agent) newSandboxSpec(j *jobState, key sandboxKey) (sandbox.Spec, error) {
+	root, err := a.getRoot(j, key.image)
 	if err != nil {
 		return sandbox.Spec{}, err
 	}
 	assets, err := a.getAssets(j)
-	limits := j.plan.Limits
 	return sandbox.Spec{
 		JobID: j.plan.Id, Root: root, Assets: assets, Environment: j.plan.Environment, HasTerminal: j.shell != nil,
-		AllowsDamagedInputs: j.plan.AllowDamagedInputs,
-		Limits: sandbox.Limits{
-			CPU:         float64(cmp.Or(limits.GetMillicores(), jobplan.DefaultMillicores)) / 1000,
-			MemoryBytes: int64(cmp.Or(limits.GetMemoryBytes(), jobplan.DefaultMemoryBytes)),
-			DiskBytes:   int64(cmp.Or(limits.GetDiskBytes(), jobplan.DefaultDiskBytes)),
-			Timeout:     getTimeout(limits),
-		},
+		AllowsDamagedInputs: j.plan.AllowDamagedInputs, Limits: key.limits,
 	}, err
 }
 

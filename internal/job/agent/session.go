@@ -39,6 +39,8 @@ type attempt struct {
 	isOverflow bool
 	// maxPieceCount, unless zero, bounds the pieces of a split input that run at once.
 	maxPieceCount int
+	// reservation has the limits that admission charges.
+	reservation *jobpb.Limits
 
 	// id is the attempt's ID in the current session. detachedKey is set once an earlier session has left it running.
 	id          uint64
@@ -88,6 +90,8 @@ type jobState struct {
 	lastContact    time.Time
 	attempts       map[uint64]*attempt
 	queue          []*attempt
+	// stageReservation is that of the last assigned task whose memory was not raised.
+	stageReservation *jobpb.Limits
 	// retained attempts have reported a result that may not be committed yet.
 	retained map[uint64]*attempt
 	// detached has the attempts that were running or retained when their session ended. An assignment of the same task adopts them.
@@ -226,10 +230,6 @@ func (a *Agent) getSession(request *jobpb.ExchangeRequest) (*jobState, error) {
 	}
 	j.closeSession()
 	j.epoch, j.session = request.Epoch, request.Session
-	if !j.getCharge(a.allocator.capacity).fitsIn(a.allocator.capacity) {
-		a.dropJob(j)
-		return nil, rpc.Errorf(rpc.Invalid, "the task limits of job %s exceed the resources of node %s", request.JobId, a.self.Name)
-	}
 	return j, nil
 }
 
@@ -255,7 +255,12 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 	}
 	j.lastContact, j.minReportDelay = time.Now(), time.Duration(request.ReportDelayMs)*time.Millisecond
 	for _, t := range attempts {
-		if t.isOverflow && !a.allocator.hasSpareCapacity(j, a.jobs) {
+		if t.reservation = jobplan.GetReservation(j.plan, &t.task); t.task.RaisedMemoryBytes == 0 {
+			j.stageReservation = t.reservation
+		}
+		if capacity := a.allocator.capacity; !j.computeCharge(t.reservation, capacity).fitsIn(capacity) {
+			j.outcomes = append(j.outcomes, &jobpb.Outcome{Attempt: t.id, Kind: jobpb.OutcomeKind_OUTCOME_KIND_TOO_LARGE})
+		} else if t.isOverflow && !a.allocator.hasSpareCapacity(j, a.jobs) {
 			j.outcomes = append(j.outcomes, &jobpb.Outcome{Attempt: t.id, Kind: jobpb.OutcomeKind_OUTCOME_KIND_DECLINED})
 		} else {
 			j.addAttempt(t)

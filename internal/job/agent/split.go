@@ -123,7 +123,7 @@ func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
 	for _, stored := range e.attempt.task.Input.Object.Blob.GetCopies() {
 		node := rpc.NodeID(stored.Node)
 		if node != e.agent.self.ID && member.IsLive(node) && member.GetMap().GetNode(node) != nil && remoteSlotCount == 0 {
-			s.remote, remoteSlotCount = node, jobplan.CountSlots(member.GetMap().GetNode(node), e.plan.Limits)
+			s.remote, remoteSlotCount = node, jobplan.CountSlots(member.GetMap().GetNode(node), e.attempt.reservation)
 		}
 	}
 	s.remoteSlots = make(chan struct{}, remoteSlotCount)
@@ -132,7 +132,7 @@ func (e *execution) newSplitRun(file *io.SectionReader) *splitRun {
 	}
 	s.slotCount = remoteSlotCount + 1
 	if self := member.GetMap().GetNode(e.agent.self.ID); self != nil {
-		s.slotCount += jobplan.CountSlots(self, e.plan.Limits)
+		s.slotCount += jobplan.CountSlots(self, e.attempt.reservation)
 	}
 	if limit := e.attempt.maxPieceCount; limit > 0 {
 		s.slotCount = min(s.slotCount, limit)
@@ -255,7 +255,7 @@ func (s *splitRun) acquireSlot(ctx context.Context, mayLeaveNode bool) (pieceSlo
 	}
 	for {
 		if len(s.ownSlot) == 0 {
-			if release := s.agent.acquireIdleSlot(s.attempt.job); release != nil {
+			if release := s.agent.acquireIdleSlot(s.attempt.job, s.attempt.task.RaisedMemoryBytes); release != nil {
 				return pieceSlot{release: release}, nil
 			}
 		}
@@ -279,7 +279,7 @@ func (s *splitRun) completeRun(ctx context.Context, run, previous *pieceRun, slo
 	request := &jobpb.PieceRequest{
 		JobId: s.plan.Id, Input: s.attempt.task.Input, Id: id, IsFirst: previous == nil,
 		Offset: run.chunk.Offset, End: run.chunk.End, SkipSize: run.chunk.SkipSize, Size: run.chunk.Size, IsCompressed: run.chunk.IsCompressed,
-		HeaderSize: s.layout.HeaderSize, Delimiters: s.layout.Delimiters,
+		HeaderSize: s.layout.HeaderSize, Delimiters: s.layout.Delimiters, RaisedMemoryBytes: s.attempt.task.RaisedMemoryBytes,
 	}
 	if request.Summarizes = s.layout.NeedsSummaries() && run.input == nil; request.Summarizes {
 		response, err := s.serveRequest(ctx, run, proto.CloneOf(request), &slot)

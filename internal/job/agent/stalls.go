@@ -1,13 +1,9 @@
 package agent
 
 import (
-	"cmp"
 	"io"
 	"sync/atomic"
 	"time"
-
-	"github.com/mobula-store/mobula/internal/job/jobpb"
-	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 )
 
 // minStallDuration tells a stall from the ordinary time of one read or write.
@@ -20,10 +16,6 @@ func (m *stallMeter) recordCall(start time.Time) {
 	if duration := time.Since(start); duration >= minStallDuration {
 		m.nanoseconds.Add(int64(duration))
 	}
-}
-
-func getTimeout(limits *jobpb.Limits) time.Duration {
-	return cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, jobplan.DefaultTimeout)
 }
 
 func (m *stallMeter) getDuration() time.Duration { return time.Duration(m.nanoseconds.Load()) }

@@ -39,7 +39,7 @@ type verifier struct {
 
 // hasSharedFiles reports whether the job's tasks read files of the node that verifySharedFiles covers.
 func (j *jobState) hasSharedFiles() bool {
-	return len(j.plan.Assets) > 0 || j.plan.Init != "" || jobplan.GetImage(j.plan).GetDigest() != ""
+	return len(j.plan.Assets) > 0 || j.plan.Init != "" || len(jobplan.ListImages(j.plan)) > 0
 }
 
 // holdResult frees the attempt's share of the node, and passes finish the result of a later verification. It returns an

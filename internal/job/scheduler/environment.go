@@ -64,8 +64,14 @@ func (r *runner) getComparableRecord(id string, findHostChange func() int64) (re
 		return nil, err
 	}
 	plan := r.initial.Plan
-	image := jobplan.GetImage(plan)
-	usesHost := (image.GetDigest() == "" || image.IsOnHost) && (jobplan.HasLeadingMap(plan) || plan.Init != "")
+	phases := jobplan.ListPhases(plan, 0)
+	if plan.Init != "" {
+		phases = append(phases, jobplan.InitPhase)
+	}
+	usesHost := slices.ContainsFunc(phases, func(phase uint32) bool {
+		image := jobplan.GetPhaseImage(plan, phase)
+		return image.GetDigest() == "" || image.IsOnHost
+	})
 	if usesHost && findHostChange() >= record.SubmittedUnixMs {
 		return nil, nil
 	}
@@ -81,7 +87,7 @@ func (r *runner) findHostChange() int64 {
 	changes := make([]int64, len(nodes)+1)
 	var group sync.WaitGroup
 	for index, node := range nodes {
-		if jobplan.CountSlots(node, r.initial.Plan.Limits) > 0 {
+		if jobplan.CountSlots(node, jobplan.GetReservation(r.initial.Plan, &jobpb.Task{})) > 0 {
 			group.Go(func() { changes[index] = r.queryHostChange(ctx, rpc.NodeID(node.Id)) })
 		}
 	}

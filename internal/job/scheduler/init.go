@@ -61,6 +61,7 @@ func (r *runner) runInit() error {
 	r.markPaused()
 	r.post(func() {
 		r.isRunningInit = true
+		r.refreshNodes()
 		r.machine.addTask(newTaskSpec(&jobpb.Task{IsInit: true}))
 	})
 	return r.waitForUnfinished(0)
@@ -81,6 +82,7 @@ func (r *runner) commitInit(batch *commitBatch) {
 		r.machine.handleBatch(batch)
 		r.machine.beginStage(counts) // The init task is no input, and says nothing of their durations.
 		r.isRunningInit = false
+		r.refreshNodes()
 	})
 }
 

@@ -238,6 +238,12 @@ func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 		m.unfinishedSize -= t.estimateSize()
 		t.taskSpec = newTaskSpec(outcome.Replacement)
 		m.unfinishedSize += t.estimateSize()
+		if t.raisedMemoryBytes = outcome.Replacement.RaisedMemoryBytes; t.raisedMemoryBytes > 0 {
+			m.retryCount++
+		}
+	case jobpb.OutcomeKind_OUTCOME_KIND_TOO_LARGE:
+		m.placeOnLargerNode(t, a.node)
+		return
 	case jobpb.OutcomeKind_OUTCOME_KIND_DECLINED:
 		a.node.declinedUntil = m.now + declineBackoff
 	case jobpb.OutcomeKind_OUTCOME_KIND_UNREADABLE:

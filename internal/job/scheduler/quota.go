@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -21,6 +22,8 @@ import (
 type attemptBudget struct {
 	isLimited    bool
 	limit, count int
+	// hasQuota is set if the limit derives from the user's quota, and not only from the job's own maximum.
+	hasQuota bool
 	// isBacklogged is set while too many results wait for their commit.
 	isBacklogged bool
 	// countsPieces is set in a stage whose inputs are split. An attempt then counts as the pieces that it may run at once.
@@ -142,17 +145,21 @@ func (q *taskQuotas) removeJob(plan *jobpb.Plan) {
 	}
 }
 
+func (r *runner) getMaxTaskCount() int { return cmp.Or(int(r.initial.Plan.MaxTaskCount), math.MaxInt) }
+
 func (r *runner) getClaim() taskClaim {
-	return taskClaim{heldCount: r.machine.budget.count, demandCount: r.machine.unfinishedCount}
+	return taskClaim{heldCount: r.machine.budget.count, demandCount: min(r.machine.unfinishedCount, r.getMaxTaskCount())}
 }
 
 // acquireBudget and releaseBudget enclose each pass of the loop.
 func (r *runner) acquireBudget() {
 	quota, isLimited := r.objects.Member.GetMap().GetTaskQuota(r.initial.Plan.OwnerId)
 	budget := &r.machine.budget
+	budget.limit, budget.hasQuota = r.getMaxTaskCount(), isLimited
 	if isLimited {
-		budget.limit = r.quotas.acquire(r.initial.Plan, int(quota), r.getClaim())
-	} else if budget.isLimited {
+		budget.limit = min(budget.limit, r.quotas.acquire(r.initial.Plan, int(quota), r.getClaim()))
+	}
+	if isLimited = budget.limit < math.MaxInt; !isLimited && budget.isLimited {
 		for _, n := range r.machine.nodes {
 			r.machine.markDirty(n)
 		}
@@ -161,7 +168,7 @@ func (r *runner) acquireBudget() {
 }
 
 func (r *runner) releaseBudget() {
-	if r.machine.budget.isLimited {
+	if r.machine.budget.hasQuota {
 		r.quotas.release(r.initial.Plan, r.getClaim())
 	}
 }
@@ -169,7 +176,7 @@ func (r *runner) releaseBudget() {
 // describeQuotaWait returns "" unless tasks wait for the task quota.
 func (r *runner) describeQuotaWait() string {
 	budget := r.machine.budget
-	if budget.hasRoom() || r.machine.unfinishedCount <= budget.count {
+	if budget.hasRoom() || r.getClaim().demandCount <= budget.count {
 		return ""
 	}
 	quota, _ := r.objects.Member.GetMap().GetTaskQuota(r.initial.Plan.OwnerId)

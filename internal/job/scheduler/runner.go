@@ -202,10 +202,11 @@ func (r *runner) refreshNodes() <-chan struct{} {
 	changes := member.WatchChanges()
 	nodes := member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)
 	infos := make([]nodeInfo, len(nodes))
+	reservation := jobplan.GetReservation(r.initial.Plan, &jobpb.Task{Stage: r.stage, IsInit: r.isRunningInit})
 	for index, node := range nodes {
 		id := rpc.NodeID(node.Id)
 		infos[index] = nodeInfo{
-			id: id, slotCount: jobplan.CountSlots(node, r.initial.Plan.Limits),
+			id: id, slotCount: jobplan.CountSlots(node, reservation), memoryBytes: node.TaskMemoryBytes,
 			isLive: member.IsStoreLive(id), site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
 		}
 	}

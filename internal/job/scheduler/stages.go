@@ -247,6 +247,7 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 		}
 		r.stage, r.machine.budget.countsPieces = stage, stage == 0 && r.initial.Plan.PieceSize > 0
 		r.machine.beginStage(counts)
+		r.refreshNodes()
 	})
 	return finished, nil
 }

@@ -28,6 +28,8 @@ type taskSpec struct {
 	shard uint32
 	// failure is the result of a task that cannot run.
 	failure *jobpb.Failure
+	// raisedMemoryBytes is as in the jobpb.Task.
+	raisedMemoryBytes uint64
 }
 
 type task struct {
@@ -59,9 +61,10 @@ type attempt struct {
 
 // nodeInfo describes a node that may run the job's tasks.
 type nodeInfo struct {
-	id        rpc.NodeID
-	slotCount int
-	isLive    bool
+	id          rpc.NodeID
+	slotCount   int
+	memoryBytes uint64
+	isLive      bool
 	// isNear reports whether the node is in the scheduler's site.
 	isNear bool
 	site   string

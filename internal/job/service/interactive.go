@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/imagestore"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
@@ -82,8 +83,9 @@ func (s *Service) inheritJobSettings(ctx context.Context, user *clusterpb.User, 
 		return nil, err
 	}
 	plan := record.Plan
-	spec.Init, spec.Limits = cmp.Or(spec.Init, plan.Init), jobplan.OverrideLimits(jobplan.FormatLimits(plan.Limits), spec.Limits)
-	spec.Image = cmp.Or(spec.Image, formatImage(plan))
+	spec.Init = cmp.Or(spec.Init, plan.Init)
+	spec.Limits = jobplan.OverrideLimits(jobplan.FormatLimits(jobplan.GetPhaseLimits(plan, 0, 0)), spec.Limits)
+	spec.Image = cmp.Or(spec.Image, imagestore.FormatReference(jobplan.GetPhaseImage(plan, 0)))
 	if len(spec.Sidecars) == 0 {
 		spec.Sidecars = listSidecars(plan)
 	}

@@ -36,7 +36,7 @@ func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Pro
 	}
 	plan := getProvenancePlan(record.Plan)
 	provenance.Init, provenance.Environment, provenance.Sidecars = plan.Init, plan.Environment, listSidecars(plan)
-	provenance.Image = formatStoredImage(plan)
+	provenance.Image = formatStoredImage(jobplan.GetPhaseImage(plan, origin.Phase))
 	provenance.SplitBytes, provenance.RecordLines = plan.PieceSize, int(plan.RecordLineCount)
 	provenance.SplitFormat, provenance.NoHeader = api.SplitFormat(plan.SplitFormat), plan.SplitLacksHeader
 	provenance.HeaderLines = int(plan.HeaderLineCount)
@@ -44,7 +44,7 @@ func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Pro
 		provenance.Assets = append(provenance.Assets, api.AssetVersion{URL: summary.Url, Digest: summary.Digest, Version: summary.Version})
 	}
 	if plan.Limits != nil {
-		provenance.Limits = new(jobplan.GetEffectiveLimits(plan.Limits))
+		provenance.Limits = new(jobplan.GetEffectiveLimits(jobplan.GetPhaseLimits(plan, origin.Phase, 0)))
 	}
 	return nil
 }
@@ -54,7 +54,7 @@ func getProvenancePlan(plan *jobpb.Plan) *jobpb.Plan {
 	kept := &jobpb.Plan{
 		Id: plan.Id, Init: truncateText(plan.Init, maxProvenanceBytes), Limits: plan.Limits, Sidecars: plan.Sidecars,
 		AssetSummaries: plan.AssetSummaries, PieceSize: plan.PieceSize, RecordLineCount: plan.RecordLineCount,
-		Images: plan.Images, HeaderLineCount: plan.HeaderLineCount,
+		Images: plan.Images, PhaseSettings: plan.PhaseSettings, HeaderLineCount: plan.HeaderLineCount,
 		SplitFormat: plan.SplitFormat, SplitLacksHeader: plan.SplitLacksHeader, DestinationDigests: listDestinationDigests(plan),
 	}
 	for _, assignment := range plan.Environment {

@@ -111,7 +111,7 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	plan.Id, plan.OwnerId = id, user.Id
 	plan.IntermediateBucket = cluster.NewIntermediateBucket(cluster.GetIntermediateBucketID(user.Id))
 	plan.StagingBucket = jobplan.SharedBucket
-	if err := s.checkLimits(plan.Limits); err != nil {
+	if err := s.checkLimits(plan); err != nil {
 		return nil, err
 	}
 	if err := s.expandPatterns(ctx, user, parsed); err != nil {
@@ -122,7 +122,7 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	if err := resolver.resolveSnapshot(ctx, parsed, resolved); err != nil {
 		return nil, err
 	}
-	if err := s.resolveImage(ctx, user, spec.Image, resolved); err != nil {
+	if err := s.resolveImages(ctx, user, spec, resolved); err != nil {
 		return nil, err
 	}
 	if plan.OutputBucket, err = s.resolveWritable(ctx, user, parsed.output); err != nil {
@@ -144,10 +144,6 @@ func (s *Service) resolveWritable(ctx context.Context, user *clusterpb.User, pre
 		return nil, err
 	}
 	return bucket, s.objects.Authorize(ctx, user, bucket, prefix.Key, cluster.PermissionWrite)
-}
-
-func (s *Service) checkLimits(limits *jobpb.Limits) error {
-	return jobplan.CheckLimitsFit(s.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE), limits)
 }
 
 // resolveSnapshot fills resolved.snapshot. Its keys are the assets, and then each named input with its sidecars.

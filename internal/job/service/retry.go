@@ -25,7 +25,11 @@ const maxRetryCount = 1000
 func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string, request *api.RetryRequest) (newID string, err error) {
 	ctx, cancel := object.WithTotalTimeout(ctx, job.RequestTimeout)
 	defer cancel()
-	digest, err := computeRequestDigest(id, request.Limits, request.AllowPartial, request.AllowDamagedInputs)
+	fields := []any{id, request.Limits, request.AllowPartial, request.AllowDamagedInputs}
+	if request.MaxTasks != 0 || request.MaxMemoryBytes != 0 {
+		fields = append(fields, request.MaxTasks, request.MaxMemoryBytes)
+	}
+	digest, err := computeRequestDigest(fields...)
 	if err != nil {
 		return "", err
 	}
@@ -77,10 +81,10 @@ func (s *Service) planRetry(ctx context.Context, user *clusterpb.User, previous 
 	if plan.Id, err = computeJobID(user, request.Token); err != nil {
 		return nil, err
 	}
-	if plan.Limits, err = jobplan.ParseLimits(request.Limits, plan.Limits); err != nil {
+	if err := setRetryLimits(plan, request); err != nil {
 		return nil, err
 	}
-	if err := s.checkLimits(plan.Limits); err != nil {
+	if err := s.checkLimits(plan); err != nil {
 		return nil, err
 	}
 	return plan, CheckOwnerRights(ctx, s.objects, plan)

@@ -38,6 +38,11 @@ func computeMapDigest(plan *jobpb.Plan) []byte {
 	if image := jobplan.GetImage(plan); image != nil {
 		others = append(others, "image "+image.Digest)
 	}
+	for _, phase := range jobplan.ListPhases(plan, 0) {
+		if digest := jobplan.GetPhaseImage(plan, phase).GetDigest(); digest != jobplan.GetImage(plan).GetDigest() {
+			others = append(others, fmt.Sprintf("image of phase %d %s", phase, digest))
+		}
+	}
 	if plan.PieceSize > 0 {
 		others = append(others, fmt.Sprintf("joins bytes %t", plan.JoinsBytes))
 	}

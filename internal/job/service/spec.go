@@ -72,7 +72,7 @@ func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
 		return nil, err
 	}
 	for _, parse := range []func(*api.JobSpec) error{
-		parsed.parseJoin, parsed.parseTable, parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput,
+		parsed.parseControls, parsed.parseJoin, parsed.parseTable, parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput,
 		parsed.parseEnvironment, parsed.parsePublish, parsed.parseSplit, parsed.parseReuse,
 	} {
 		if err := parse(spec); err != nil {

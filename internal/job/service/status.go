@@ -145,6 +145,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 		status.Publish = jobplan.Location{Bucket: plan.PublishBucket.Name, Key: plan.PublishPrefix}.String()
 	}
 	status.InputCountIsLowerBound = progress.GetIsInputCountPartial()
+	describeControls(plan, status)
 	status.CPUSeconds = convertCPUTime(progress.GetCpuUs())
 	status.Inputs, status.OmittedInputCount = plan.ShownInputs, plan.OmittedInputCount
 	status.EndedReducerCount, status.FailedReducerCount = progress.GetEndedReducerCount(), progress.GetFailedReducerCount()

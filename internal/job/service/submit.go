@@ -286,7 +286,7 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 }
 
 func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan) (*api.DryRun, error) {
-	description := &api.DryRun{Missing: []string{}, Image: formatStoredImage(plan)}
+	description := &api.DryRun{Missing: []string{}, Image: formatStoredImage(jobplan.GetImage(plan))}
 	var mutex sync.Mutex
 	hiddenCount, err := jobplan.ScanInputs(ctx, s.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
 		mutex.Lock()
