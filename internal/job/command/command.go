@@ -170,6 +170,13 @@ func (o observer) AddStage(pid int, stage sandbox.Stage) {
 
 func (o observer) HasFailed() bool { return o.Poll() != nil }
 
+func (o observer) FinishTask(e *sandbox.Execution) *sandboxpb.Failure {
+	if failed := o.Checker.FinishTask(e.GetDeadline()); failed != nil {
+		return describeFailure(e, *failed, 0)
+	}
+	return nil
+}
+
 func (o observer) GetReader(pid int) sandbox.Reader {
 	if process := o.GetProcess(pid); process != nil {
 		return process

@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
@@ -24,8 +25,10 @@ type BatchInput struct {
 	Data      []byte
 }
 
-// BatchResult is what a successful task of a batch has produced.
+// BatchResult is what a task of a batch has produced.
 type BatchResult struct {
+	// Failure is nil unless the command is a worker, which is too costly to fail twice.
+	Failure        *api.TaskError
 	Stdout, Stderr []byte
 	Report         Report
 }
@@ -44,6 +47,7 @@ func (s *Sandbox) RunBatch(ctx context.Context, command string, inputs []BatchIn
 	request := &sandboxpb.Request{}
 	for _, input := range inputs {
 		files, _ := normalizeNames([]File{{Name: input.Name, Data: input.Data}}) // One name clashes with no other.
+		s.spec.Worker.adaptNames(files)
 		inline := inlineFiles(files)
 		if inline == nil {
 			return nil, true, nil
@@ -56,7 +60,10 @@ func (s *Sandbox) RunBatch(ctx context.Context, command string, inputs []BatchIn
 	replies := s.runner.lastReply.Batch
 	for _, reply := range replies {
 		report := newReport(reply, s.runner.lastCPUMicroseconds/int64(len(replies)))
-		results = append(results, BatchResult{Stdout: bytes.Clone(reply.Stdout), Stderr: bytes.Clone(reply.Stderr), Report: report})
+		results = append(results, BatchResult{
+			Failure: convertFailure(reply.Failure), Stdout: bytes.Clone(reply.Stdout), Stderr: bytes.Clone(reply.Stderr),
+			Report: report,
+		})
 	}
 	return results, s.runner.lastReply.IsDeclined, nil
 }

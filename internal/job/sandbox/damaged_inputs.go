@@ -217,8 +217,7 @@ func (c *inputCheck) getInputReads(request *sandboxpb.Request, reply *sandboxpb.
 }
 
 // checkInputs follows a command that has succeeded. It waits for at most the task's timeout.
-func (s *Sandbox) checkInputs(ctx context.Context, c *inputCheck) (*sandboxpb.Failure, error) {
-	reply := s.runner.lastReply
+func (s *Sandbox) checkInputs(ctx context.Context, c *inputCheck, reply *sandboxpb.Reply) (*sandboxpb.Failure, error) {
 	if len(reply.Reads) == 0 && c.stdin == nil {
 		return nil, nil
 	}

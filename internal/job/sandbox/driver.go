@@ -50,6 +50,10 @@ type Observer interface {
 	HasFailed() bool
 	// GetReader returns a process that has not ended, or nil. The result stays valid after its end.
 	GetReader(pid int) Reader
+	// HasExitingProcess reports whether a process that is about to end may still fail the task.
+	HasExitingProcess() bool
+	// FinishTask follows a worker's answer. It returns the failure among the events since its last call, or nil.
+	FinishTask(*Execution) *sandboxpb.Failure
 }
 
 // Reader is a process that may read a damaged input. IsDecompressor is valid while it runs, and the rest after Executor.Run.

@@ -52,6 +52,9 @@ type Execution struct {
 	// readObserver is nil if all compressed files of the task are intact.
 	readObserver *readObserver
 
+	// worker is nil unless the command serves many tasks.
+	worker *workerProcess
+
 	feeder   pipeFeeder
 	watchdog watchdog
 	// hasSmallInput means that stdin is a file in memory.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -53,6 +54,8 @@ type runnerHandle struct {
 	affinityListener *os.File
 
 	command string
+	// onWorkerStart is WorkerSpec.OnStart.
+	onWorkerStart func(time.Duration)
 }
 
 func (s *Sandbox) startRunner(ctx context.Context) (err error) {
@@ -307,6 +310,11 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 		reply, descriptors, err := h.receiveReply()
 		if err != nil {
 			return nil, err
+		}
+		if reply.WorkerStartNanoseconds > 0 {
+			closeAll(descriptors...)
+			h.onWorkerStart(time.Duration(reply.WorkerStartNanoseconds))
+			continue
 		}
 		if err := writeOutput(stdout, reply.Stdout, descriptors); err != nil {
 			return nil, fmt.Errorf("write task output: %w", err)

@@ -19,12 +19,14 @@ type Report struct {
 	// StderrSize counts all bytes of stderr.
 	StderrSize int64
 	// Files are the regular files that a successful task left in $MOBULA_OUTPUT_DIR, named by their relative
-	// paths. Each Path lies in Task.FileDirectory and belongs to the caller.
+	// paths. Each has Data, or a Path that lies in Task.FileDirectory and belongs to the caller.
 	Files []File
 	// FileSize is the sum of their sizes.
 	FileSize int64
 	// LeftWorkFiles is set if the task left files in its working directory.
 	LeftWorkFiles bool
+	// IsStartFailure is set if a new worker has failed before it had read the task.
+	IsStartFailure bool
 	// InputReads, unless nil, cover all that a successful task has read of Task.Input.
 	InputReads []inputcheck.Range
 }

@@ -53,7 +53,13 @@ func (e *Execution) Start(stage Stage, program Program, descriptors []int) error
 
 // Wait returns when the task has no process left, and their output has been read. It appends the stages to exits, in the order of their start.
 func (e *Execution) Wait(exits []Exit) ([]Exit, error) {
-	err := e.waitForProcesses()
+	var err error
+	if e.worker != nil {
+		err = e.worker.serve()
+	}
+	if err == nil {
+		err = e.waitForProcesses()
+	}
 	for _, child := range e.processes {
 		child.IsResident = child.resident != nil
 		exits = append(exits, child.Exit)

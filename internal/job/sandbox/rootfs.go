@@ -226,6 +226,7 @@ func (b *rootBuilder) addTaskDirectories() {
 	b.addBind(scratchDirectory, scratchPath, writableAttributes)
 	b.addDirectory(emptyPath)
 	b.addDirectory(assetsPath)
+	b.addDirectory(workerMemoryPath)
 	b.addDirectory(initLayer)
 	b.addBind("../"+sharedDirectory, sharedPath, writableAttributes)
 	b.addDirectory(scratchPath + outputPath)

@@ -141,6 +141,9 @@ func (r *Runner) serveRequest() error {
 			return err
 		}
 	}
+	if request.IsWorker {
+		return r.serveWorkers(request)
+	}
 	var reply *sandboxpb.Reply
 	if len(request.Batch) > 0 {
 		reply, err = r.runBatch(request.Batch)

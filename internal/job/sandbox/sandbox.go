@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -60,6 +61,8 @@ type Spec struct {
 	AllowsDamagedInputs bool
 	// HasTerminal adds /dev/tty, for a Shell with a terminal.
 	HasTerminal bool
+	// Worker, if set, makes the command a worker. All tasks then have the same Command, and no Stdin or Shell.
+	Worker *WorkerSpec
 	// keepsPriority omits SCHED_IDLE.
 	keepsPriority bool
 }
@@ -169,6 +172,7 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		if failure != nil {
 			return failure, nil
 		}
+		s.spec.Worker.adaptNames(files)
 		request.InputName, task.Input, task.Sidecars = []byte(files[0].Name), &files[0], files[1:]
 		if request.Files = inlineFiles(files); request.Files == nil {
 			directory := filepath.Join(s.directory, inputDirectory)
@@ -196,7 +200,15 @@ func (s *Sandbox) prepareRequest(ctx context.Context) (*api.TaskError, error) {
 }
 
 func newReport(reply *sandboxpb.Reply, cpuMicroseconds int64) Report {
-	return Report{StderrSize: reply.StderrSize, PeakMemoryBytes: reply.PeakMemoryBytes, LeftWorkFiles: reply.LeftWorkFiles, CPUMicroseconds: cpuMicroseconds}
+	report := Report{
+		StderrSize: reply.StderrSize, PeakMemoryBytes: reply.PeakMemoryBytes, LeftWorkFiles: reply.LeftWorkFiles,
+		CPUMicroseconds: cpuMicroseconds, IsStartFailure: reply.IsStartFailure,
+	}
+	for _, file := range reply.Files {
+		report.Files = append(report.Files, File{Name: string(file.Name), Data: bytes.Clone(file.Data)})
+		report.FileSize += int64(len(file.Data))
+	}
+	return report
 }
 
 func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task Task) (*api.TaskError, error) {
@@ -206,6 +218,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 			return &api.TaskError{Code: api.NonZeroExit, ExitCode: 2, Message: err.Error()}, nil
 		}
 		request.Command, runner.command = []byte(task.Command), task.Command
+	}
+	if request.IsWorker = s.spec.Worker != nil && !request.IsInit; request.IsWorker {
+		runner.onWorkerStart = s.spec.Worker.OnStart
 	}
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
@@ -230,8 +245,15 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if !stopKill() {
 		err = ctx.Err()
 	}
+	if err == nil && request.IsWorker {
+		var assetFailure *sandboxpb.Failure
+		if assetFailure, err = s.checkWorkerAssets(ctx, check); assetFailure != nil {
+			result = cmp.Or(result, assetFailure)
+			defer s.stopRunner()
+		}
+	}
 	if err == nil && result == nil {
-		result, err = s.checkInputs(ctx, check)
+		result, err = s.checkInputs(ctx, check, runner.lastReply)
 	}
 	if err != nil {
 		return s.handleError(err)
@@ -257,12 +279,26 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		}
 		return nil, nil
 	}
+	return convertFailure(result), nil
+}
+
+func convertFailure(failure *sandboxpb.Failure) *api.TaskError {
+	if failure == nil {
+		return nil
+	}
 	return &api.TaskError{
-		Code:     api.TaskErrorCode(strings.Clone(result.Code)), // result aliases the buffer of the next reply.
-		ExitCode: int(result.ExitCode),
-		Message:  strings.ToValidUTF8(string(result.Message), replacementCharacter),
-		Stderr:   strings.ToValidUTF8(string(result.Stderr), "?"),
-	}, nil
+		Code:     api.TaskErrorCode(strings.Clone(failure.Code)), // failure aliases the buffer of the next reply.
+		ExitCode: int(failure.ExitCode),
+		Message:  strings.ToValidUTF8(string(failure.Message), replacementCharacter),
+		Stderr:   strings.ToValidUTF8(string(failure.Stderr), "?"),
+	}
+}
+
+func (s *Sandbox) stopRunner() {
+	if s.runner != nil {
+		s.runner.stop()
+		s.runner = nil
+	}
 }
 
 // handleError stops the runner. The runner shares its tasks' cgroup, so their memory use can be what killed it.
@@ -292,10 +328,7 @@ func (s *Sandbox) Close() {
 	s.cancel()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.runner != nil {
-		s.runner.stop()
-		s.runner = nil
-	}
+	s.stopRunner()
 	if s.directory != "" {
 		s.manager.removeDirectory(s.directory)
 		s.directory = ""

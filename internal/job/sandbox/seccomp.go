@@ -16,11 +16,11 @@ import (
 const (
 	x32SyscallBit = 0x40000000
 
-	// ptraceKeyArgument is the index of an argument that ptrace itself ignores.
+	// ptraceKeyArgument is the index of an argument that ptrace and fcntl ignore.
 	ptraceKeyArgument = 4
 )
 
-// ptraceKey admits the runner's own ptrace calls. Tasks can read neither the runner's memory nor the filter.
+// ptraceKey admits the runner's own ptrace calls and leases. Tasks can read neither the runner's memory nor the filter.
 // The runtime seeds the generator, which is ChaCha8, from the kernel.
 var ptraceKey = rand.Uint64() | 1 //nolint:gosec // See above.
 
@@ -74,7 +74,10 @@ func buildSeccompFilter(hasListener bool) []bpf.Instruction {
 		seccomp.CheckArgument(unix.SYS_PRLIMIT64, 0, seccomp.ReturnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
 		seccomp.CheckArgument(unix.SYS_IOPRIO_SET, 2, seccomp.ReturnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),
 		seccomp.CheckArgument(unix.SYS_FCNTL, 1, slices.Concat(
-			seccomp.ReturnIf(bpf.JumpLessThan, allow, unix.F_SETLEASE), seccomp.ReturnIf(bpf.JumpEqual, allow, allowedFcntls...)), fail(unix.EINVAL)),
+			seccomp.ReturnIf(bpf.JumpLessThan, allow, unix.F_SETLEASE), seccomp.ReturnIf(bpf.JumpEqual, allow, allowedFcntls...),
+			// See openClosedFile.
+			[]bpf.Instruction{seccomp.LoadArgument(ptraceKeyArgument, 0)},
+			seccomp.ReturnIfArgument(ptraceKeyArgument, ptraceKey, allow)), fail(unix.EINVAL)),
 		// Other families, such as AF_VSOCK, are not confined by a network namespace.
 		seccomp.CheckArgument(unix.SYS_SOCKET, 0,
 			seccomp.ReturnIf(bpf.JumpEqual, allow, unix.AF_UNIX, unix.AF_INET, unix.AF_INET6, unix.AF_NETLINK), fail(unix.EAFNOSUPPORT)),

@@ -99,9 +99,7 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 		w.peakMemoryBytes = max(w.peakMemoryBytes, usage.sumKilobytes("/status", "\nRssAnon:", "\nRssShmem:"))
 	}
 	if usage.threadCount > threadLimit {
-		failure := newFailure(api.NonZeroExit, "task exceeded its limit of %d processes and threads", threadLimit)
-		failure.ExitCode = taskenv.SignalStatusBase + int32(unix.SIGKILL)
-		return failure, nil
+		return newThreadFailure(), nil
 	}
 	if w.runner.oomFile < 0 {
 		if usage.exceedsMemory(setup.MemoryLimitBytes+w.runner.getResidentBytes(), workspace.measureSharedMemory()) {
@@ -160,6 +158,12 @@ func newFailure(code api.TaskErrorCode, format string, arguments ...any) *sandbo
 
 func newMemoryFailure(limitBytes int64) *sandboxpb.Failure {
 	return newFailure(api.MemoryLimitExceeded, "task exceeded its memory limit of %s", formatBytes(limitBytes))
+}
+
+func newThreadFailure() *sandboxpb.Failure {
+	failure := newFailure(api.NonZeroExit, "task exceeded its limit of %d processes and threads", threadLimit)
+	failure.ExitCode = taskenv.SignalStatusBase + int32(unix.SIGKILL)
+	return failure
 }
 
 func newDiskFailure(limitBytes int64) *sandboxpb.Failure {

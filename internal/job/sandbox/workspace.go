@@ -33,6 +33,8 @@ type workspace struct {
 	assets []string
 	// work is the layer that receives the current command's writes.
 	work, output, temporary, sharedMemory writableDirectory
+	// workerDisk and workerMemory are nil, or hold the outputs of a worker's tasks.
+	workerDisk, workerMemory *writableDirectory
 	// device is the scratch file system's.
 	device               uint64
 	isOverlay, isEntered bool
@@ -235,7 +237,11 @@ func (d *writableDirectory) clean() error {
 	return removeExcept(d.descriptor, d.kept)
 }
 
+// measure accepts a nil d.
 func (d *writableDirectory) measure() (usedBytes int64, isTooDeep bool) {
+	if d == nil {
+		return 0, false
+	}
 	var walk treeWalk
 	names, _ := listExcept(d.descriptor, d.kept)
 	err := walk.visit(d.descriptor, names, 0)
@@ -245,7 +251,7 @@ func (d *writableDirectory) measure() (usedBytes int64, isTooDeep bool) {
 func (w *workspace) measureScratch() (usedBytes int64, isTooDeep bool) {
 	_, usedBytes, isTooDeep = w.describeHardLinks()
 	usedBytes -= w.linkBytes
-	for _, directory := range []*writableDirectory{&w.work, &w.output, &w.temporary} {
+	for _, directory := range []*writableDirectory{&w.work, &w.output, &w.temporary, w.workerDisk} {
 		directoryBytes, isDirectoryTooDeep := directory.measure()
 		usedBytes, isTooDeep = usedBytes+directoryBytes, isTooDeep || isDirectoryTooDeep
 	}
@@ -255,7 +261,8 @@ func (w *workspace) measureScratch() (usedBytes int64, isTooDeep bool) {
 // measureSharedMemory returns the size of /dev/shm's files and of the System V segments.
 func (w *workspace) measureSharedMemory() int64 {
 	fileBytes, _ := w.sharedMemory.measure()
-	return fileBytes + int64(getSegmentInfo().residentPages)*pageBytes
+	outputBytes, _ := w.workerMemory.measure()
+	return fileBytes + outputBytes + int64(getSegmentInfo().residentPages)*pageBytes
 }
 
 func (w *workspace) getFreeBytes() int64 {

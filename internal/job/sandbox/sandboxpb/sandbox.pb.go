@@ -612,8 +612,8 @@ type Reply struct {
 	IsStartFailure bool `protobuf:"varint,54,opt,name=is_start_failure,json=isStartFailure,proto3" json:"is_start_failure,omitempty"`
 	// start_reads are the reads of a new worker before that point.
 	StartReads []*FileReads `protobuf:"bytes,55,rep,name=start_reads,json=startReads,proto3" json:"start_reads,omitempty"`
-	// finished_directory, unless empty, has a worker's output files. It is relative to the scratch directory.
-	FinishedDirectory string `protobuf:"bytes,56,opt,name=finished_directory,json=finishedDirectory,proto3" json:"finished_directory,omitempty"`
+	// files are the task's named files, by their relative paths, if those are not in its output directory.
+	Files []*File `protobuf:"bytes,56,rep,name=files,proto3" json:"files,omitempty"`
 	// The request's worker is still alive.
 	HasWorker     bool `protobuf:"varint,57,opt,name=has_worker,json=hasWorker,proto3" json:"has_worker,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -769,11 +769,11 @@ func (x *Reply) GetStartReads() []*FileReads {
 	return nil
 }
 
-func (x *Reply) GetFinishedDirectory() string {
+func (x *Reply) GetFiles() []*File {
 	if x != nil {
-		return x.FinishedDirectory
+		return x.Files
 	}
-	return ""
+	return nil
 }
 
 func (x *Reply) GetHasWorker() bool {
@@ -978,7 +978,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
-	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xa8\x06\n" +
+	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xa5\x06\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -999,8 +999,8 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x18worker_start_nanoseconds\x185 \x01(\x03R\x16workerStartNanoseconds\x12(\n" +
 	"\x10is_start_failure\x186 \x01(\bR\x0eisStartFailure\x12:\n" +
 	"\vstart_reads\x187 \x03(\v2\x19.mobula.sandbox.FileReadsR\n" +
-	"startReads\x12-\n" +
-	"\x12finished_directory\x188 \x01(\tR\x11finishedDirectory\x12\x1d\n" +
+	"startReads\x12*\n" +
+	"\x05files\x188 \x03(\v2\x14.mobula.sandbox.FileR\x05files\x12\x1d\n" +
 	"\n" +
 	"has_worker\x189 \x01(\bR\thasWorker\"m\n" +
 	"\tFileReads\x12\x12\n" +
@@ -1045,11 +1045,12 @@ var file_internal_job_sandbox_sandboxpb_sandbox_proto_depIdxs = []int32{
 	5, // 4: mobula.sandbox.Reply.batch:type_name -> mobula.sandbox.Reply
 	6, // 5: mobula.sandbox.Reply.reads:type_name -> mobula.sandbox.FileReads
 	6, // 6: mobula.sandbox.Reply.start_reads:type_name -> mobula.sandbox.FileReads
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 7: mobula.sandbox.Reply.files:type_name -> mobula.sandbox.File
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_sandbox_sandboxpb_sandbox_proto_init() }

@@ -1,0 +1,37 @@
+package sandbox
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+)
+
+// WorkerSpec is the node's side of a sandbox whose command is a worker. See worker.go for the runner's.
+type WorkerSpec struct {
+	// OnStart is called during RunTask, when a new worker has read its first task.
+	OnStart func(startDuration time.Duration)
+}
+
+// adaptNames removes what normalizeNames has left of a character, since JSON cannot hold it. w may be nil.
+func (w *WorkerSpec) adaptNames(files []File) {
+	for index := 0; w != nil && index < len(files); index++ {
+		files[index].Name = strings.ToValidUTF8(files[index].Name, "")
+	}
+}
+
+// HasWorker reports whether a worker waits for the next task. It must not be called during a task.
+func (s *Sandbox) HasWorker() bool { return s.runner != nil && s.runner.lastReply.GetHasWorker() }
+
+// checkWorkerAssets returns the failure of a task that has read a damaged asset, whatever its answer. Its worker may
+// have kept that data, and must serve no other task.
+func (s *Sandbox) checkWorkerAssets(ctx context.Context, check *inputCheck) (*sandboxpb.Failure, error) {
+	reply, assets := s.runner.lastReply, &inputCheck{assets: check.assets}
+	failure, err := s.checkInputs(ctx, assets, &sandboxpb.Reply{Reads: reply.StartReads, Stderr: reply.Stderr})
+	if failure != nil || err != nil {
+		reply.IsStartFailure = true
+		return failure, err
+	}
+	return s.checkInputs(ctx, assets, reply)
+}
