@@ -1,8 +1,9 @@
 package plan
 
 // A task of stage 0 is identified by a position and a name, and its source assigns both. A listing gives a task the
-// position of the argument, alternative or line that first selects its object, and the name BUCKET NUL KEY. Committing,
-// ordering and naming outputs use only the encoded identity, the row key. See journal/input-order.md.
+// position of the argument, alternative or line that first selects its object, and the name BUCKET NUL KEY. A table
+// gives it its number, and the name task-NUMBER. Committing, ordering and naming outputs use only the encoded identity,
+// the row key. See journal/input-order.md.
 
 import (
 	"encoding/binary"
@@ -18,6 +19,10 @@ func GetRowKey(plan *jobpb.Plan, task *jobpb.Task) []byte {
 	if task.Stage > 0 {
 		return binary.BigEndian.AppendUint32(nil, task.Reducer)
 	}
+	if row := task.Row; row != nil {
+		rowKey := make([]byte, 0, metadatapb.TaskPositionSize+len(row.Name))
+		return append(metadatapb.AppendTaskPosition(rowKey, row.Number), row.Name...)
+	}
 	input := Location{GetBucket(plan, task.Input.BucketId).GetName(), task.Input.Key}
 	rowKey := make([]byte, 0, metadatapb.TaskPositionSize+len(input.Bucket)+1+len(input.Key))
 	return AppendInputName(metadatapb.AppendTaskPosition(rowKey, task.Input.Position), input)
@@ -28,7 +33,7 @@ func AppendInputName(buffer []byte, input Location) []byte {
 	return append(append(append(buffer, input.Bucket...), 0), input.Key...)
 }
 
-// GetMatchKey returns what identifies the task with rowKey in any job, whatever its position there.
+// GetMatchKey returns the name of the task with rowKey. That of a listing identifies it in any job; see GetReuseKey.
 func GetMatchKey(stage uint32, rowKey []byte) []byte {
 	if stage > 0 {
 		return rowKey
@@ -37,7 +42,7 @@ func GetMatchKey(stage uint32, rowKey []byte) []byte {
 	return name
 }
 
-// ParseInputRowKey returns the input of the task of stage 0 that has rowKey.
+// ParseInputRowKey returns the input of the task of a listing that has rowKey.
 func ParseInputRowKey(rowKey []byte) Location {
 	bucket, key, _ := strings.Cut(string(GetMatchKey(0, rowKey)), "\x00")
 	return Location{bucket, key}

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -138,7 +139,7 @@ func BuildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 			task.Failure = NewFailure(api.InputNotFound, "the input has no sidecar %s=%s, because its file name would be empty", unmatched.OldSuffix, unmatched.NewSuffix)
 		case unmatched != nil:
 			task.Failure = NewFailure(api.InputNotFound, "the input has no sidecar %s=%s, because its key does not end in %[1]s", unmatched.OldSuffix, unmatched.NewSuffix)
-		case IsFinalStage(plan, 0) && getFinalKeySize(plan, task) > metadata.MaxKeyBytes:
+		case plan.Table == nil && IsFinalStage(plan, 0) && getFinalKeySize(plan, task) > metadata.MaxKeyBytes:
 			task.Failure = NewFailure(api.OutputKeyTooLong, "the output key would have %d bytes and the limit is %d; use a shorter output prefix or suffix", getFinalKeySize(plan, task), metadata.MaxKeyBytes)
 		default:
 			for _, key := range keys {
@@ -158,5 +159,5 @@ func BuildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 	for _, task := range tasks[:len(inputs)] {
 		checkTaskSiblings(plan, task)
 	}
-	return tasks[:len(inputs)], err
+	return tasks[:len(inputs)], cmp.Or(err, failUngroupedInputs(plan, tasks[:len(inputs)]))
 }

@@ -5,6 +5,7 @@ package plan
 // one attempt. See journal/file-reservations.md.
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -61,6 +62,16 @@ func newSiblingError(plan *jobpb.Plan, first, second *metadatapb.PinnedObject) e
 		FormatURL(plan, first.BucketId, first.Key), FormatURL(plan, second.BucketId, second.Key))
 }
 
+// CheckSidecarAttempt covers a task with many files, which lists only some as siblings. Two attempts of such a task are
+// taken to write the same names.
+func CheckSidecarAttempt(plan *jobpb.Plan, input, sidecar *metadatapb.PinnedObject) error {
+	own, other := input.GetObject().GetSiblings(), sidecar.GetObject().GetSiblings()
+	if own.GetTaskHash() != 0 && own.TaskHash == other.GetTaskHash() && own.AttemptHash != other.AttemptHash {
+		return newSiblingError(plan, input, sidecar)
+	}
+	return nil
+}
+
 // checkTaskSiblings fails a task whose input and sidecars do not belong together, and then drops their siblings.
 func checkTaskSiblings(plan *jobpb.Plan, task *jobpb.Task) {
 	if !hasSiblings(task.Input) && !slices.ContainsFunc(task.Sidecars, hasSiblings) {
@@ -68,13 +79,8 @@ func checkTaskSiblings(plan *jobpb.Plan, task *jobpb.Task) {
 	}
 	objects := append([]*metadatapb.PinnedObject{task.Input}, task.Sidecars...)
 	err := CheckSiblings(plan, objects)
-	// A task with many files lists only some. Two attempts of such a task are taken to write the same names.
-	own := task.Input.GetObject().GetSiblings()
 	for _, sidecar := range task.Sidecars {
-		other := sidecar.GetObject().GetSiblings()
-		if own.GetTaskHash() != 0 && own.TaskHash == other.GetTaskHash() && own.AttemptHash != other.AttemptHash {
-			err = newSiblingError(plan, task.Input, sidecar)
-		}
+		err = cmp.Or(err, CheckSidecarAttempt(plan, task.Input, sidecar))
 	}
 	if err != nil && task.Failure == nil {
 		task.Failure = NewFailure(api.InputUnavailable, "%v", err)

@@ -36,16 +36,19 @@ func IsReadAsFiles(plan *jobpb.Plan, stage uint32) bool {
 
 // ComputeInputFingerprint identifies the versions and the bytes of a task's input and of its sidecars, in any order.
 func ComputeInputFingerprint(task *jobpb.Task) uint64 {
-	computeTerm := func(pinned *metadatapb.PinnedObject) uint64 {
+	computeTerm := func(index int, pinned *metadatapb.PinnedObject) uint64 {
 		source, encoded := pinned.GetObject().GetBlob(), make([]byte, 0, 32)
 		for _, value := range [...]uint64{uint64(source.GetId().GetShard()), source.GetId().GetWriter(), source.GetId().GetSequence(), source.GetChecksum()} {
 			encoded = binary.LittleEndian.AppendUint64(encoded, value)
 		}
+		if IsSheetRow(task) {
+			encoded = append(encoded, task.Row.Paths[index]...)
+		}
 		return checksum.Compute(encoded)
 	}
-	fingerprint := computeTerm(task.Input)
-	for _, sidecar := range task.Sidecars {
-		fingerprint += computeTerm(sidecar)
+	var fingerprint uint64
+	for index, pinned := range ListObjects(task) {
+		fingerprint += computeTerm(index, pinned)
 	}
 	return fingerprint
 }
@@ -106,6 +109,9 @@ func GetIntermediateRoot(plan *jobpb.Plan) string { return plan.Id + "/" }
 func GetFinalKey(plan *jobpb.Plan, task *jobpb.Task) string {
 	if task.Stage > 0 {
 		return fmt.Sprintf("%sreduce-%05d%s", GetOutputRoot(plan), task.Reducer, plan.OutputSuffix)
+	}
+	if task.Row != nil {
+		return plan.OutputPrefix + plan.Id + "/" + task.Row.Name + plan.OutputSuffix
 	}
 	return plan.OutputPrefix + plan.Id + "/" + GetBucket(plan, task.Input.BucketId).GetName() + "/" + task.Input.Key + plan.OutputSuffix
 }

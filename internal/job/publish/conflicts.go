@@ -109,7 +109,7 @@ func (p *Publisher) isPredecessorFile(ctx context.Context, origin *metadatapb.Pr
 
 // checkOutputKeys detects that the stdout of the input KEY/NAME has the key of the file NAME of the input KEY.
 func (p *Publisher) checkOutputKeys(ctx context.Context, file *targetFile) error {
-	if p.plan.PublishBucket != nil || file.publication.stage > 0 {
+	if p.plan.PublishBucket != nil || p.plan.Table != nil || file.publication.stage > 0 {
 		return nil
 	}
 	input := jobplan.ParseInputRowKey(file.publication.rowKey)

@@ -76,8 +76,8 @@ func GetFileLocation(plan *jobpb.Plan, stage uint32, rowKey []byte, file *jobpb.
 	case stage > 0:
 		return FileLocation{plan.OutputBucket, jobplan.GetFinalKey(plan, &jobpb.Task{Stage: stage, Reducer: binary.BigEndian.Uint32(rowKey)}) + "/" + file.Name}
 	}
-	input := jobplan.ParseInputRowKey(rowKey)
-	return FileLocation{plan.OutputBucket, jobplan.GetOutputRoot(plan) + input.Bucket + "/" + input.Key + plan.OutputSuffix + "/" + file.Name}
+	naming := metadatapb.OutputNaming{KeyPrefix: jobplan.GetOutputRoot(plan), KeySuffix: plan.OutputSuffix}
+	return FileLocation{plan.OutputBucket, string(naming.AppendOutputKey(nil, rowKey, "")) + "/" + file.Name}
 }
 
 // CheckFileNames returns the failure of a task that left files with these names, or nil.
@@ -260,8 +260,9 @@ type ReduceFile struct {
 
 // ListReduceFiles returns the files of the successful tasks of the stage before task's, or the inputs and their sidecars.
 func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.Plan, task *jobpb.Task) (files []ReduceFile, err error) {
-	stage, rowCount := task.Stage-1, int64(0)
+	stage := task.Stage - 1
 	var keys []*metadatapb.NamedKey
+	var paths []string
 	isListed := map[jobplan.Location]bool{}
 	addRow := func(row *metadatapb.TaskResult) error {
 		if jobplan.IsPassThrough(plan, stage) {
@@ -271,6 +272,7 @@ func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.P
 				// One input may be the sidecar of another.
 				if source := (jobplan.Location{Bucket: input.Bucket, Key: key}); !isListed[source] {
 					isListed[source], keys = true, append(keys, jobplan.NewNamedKey(plan, jobplan.FindBucketID(plan, input.Bucket), key))
+					paths = append(paths, jobplan.GetInputPath(plan, row.Task, key))
 				}
 			}
 			return nil
@@ -282,17 +284,14 @@ func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.P
 		}
 		return err
 	}
-	err = shuffle.ScanRows(ctx, objects.Metadata, plan.Id, stage, false, func(rows []*metadatapb.TaskResult) (err error) {
+	err = shuffle.ScanUpstreamRows(ctx, objects.Metadata, plan, task, func(rows []*metadatapb.TaskResult) (err error) {
 		for _, row := range rows {
-			if rowCount++; !row.Failed && err == nil {
+			if !row.Failed && err == nil {
 				err = addRow(row)
 			}
 		}
 		return err
 	})
-	if err == nil && rowCount != task.UpstreamCount {
-		err = fmt.Errorf("stage %d of job %s has %d result rows, expected %d", stage, plan.Id, rowCount, task.UpstreamCount)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -300,14 +299,14 @@ func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.P
 	if err := jobplan.CheckSiblings(plan, inputs); err != nil {
 		return nil, fmt.Errorf("%w: %w", shuffle.ErrUnavailable, err)
 	}
-	for _, input := range inputs {
+	for index, input := range inputs {
 		if input.Object == nil {
 			return nil, fmt.Errorf("snapshot %s lacks %s", plan.SnapshotId, jobplan.FormatURL(plan, input.BucketId, input.Key))
 		}
 		copyInput := func(ctx context.Context, output io.Writer) error {
 			return shuffle.CopyExtent(ctx, objects, shuffle.NewPinnedExtent(plan, input), output)
 		}
-		files = append(files, ReduceFile{Name: jobplan.GetFileName(input.Key), ModifiedUnixMs: input.Object.ModifiedUnixMs, CopyTo: copyInput})
+		files = append(files, ReduceFile{Name: paths[index], ModifiedUnixMs: input.Object.ModifiedUnixMs, CopyTo: copyInput})
 	}
 	return files, err
 }

@@ -121,7 +121,7 @@ func (p *Publisher) newPublication(stage uint32, rowKey []byte, result *jobpb.Re
 		InputVersion: result.InputVersion,
 	}
 	if stage == 0 {
-		publication.provenance.InputUrl = jobplan.ParseInputRowKey(rowKey).String()
+		publication.provenance.InputUrl = jobplan.DescribeInput(rowKey, result.Row)
 	}
 	for _, file := range result.Files {
 		location := GetFileLocation(p.plan, stage, rowKey, file)

@@ -41,10 +41,14 @@ func NewResultBatch(plan *jobpb.Plan, stage uint32, epoch uint64) (*metadatapb.R
 // NewOutcome returns the outcome that carries result for task. output has the fields of the task's output, or none.
 func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result, output *metadatapb.NewResult) (_ *jobpb.Outcome, err error) {
 	result.FormatVersion = format.Current
-	if input := task.Input.GetObject(); input != nil {
-		if result.InputEtag, result.InputMd5, result.InputPartCount = "", input.Md5, input.PartCount; result.Failure == nil {
-			result.InputFingerprint = jobplan.ComputeInputFingerprint(task)
-		}
+	if result.Row = jobplan.GetResultRow(task); task.Group != nil {
+		result.Group = &task.Group.Value
+	}
+	if result.Failure == nil {
+		result.InputFingerprint = jobplan.ComputeInputFingerprint(task)
+	}
+	if input := task.Input.GetObject(); input != nil && !jobplan.IsSheetRow(task) {
+		result.InputEtag, result.InputMd5, result.InputPartCount = "", input.Md5, input.PartCount
 		if len(result.Files) > 0 {
 			result.InputVersion = input.FormatVersion()
 		}
@@ -68,7 +72,9 @@ func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result, output
 func nameOutput(plan *jobpb.Plan, task *jobpb.Task, result *metadatapb.NewResult) {
 	switch isFinal := jobplan.IsFinalStage(plan, task.Stage); {
 	case isFinal && task.Stage == 0:
-		result.InputId = task.Input.Object.Blob.Id
+		if task.Row == nil {
+			result.InputId = task.Input.Object.Blob.Id
+		}
 	case isFinal:
 		result.OutputName = strings.TrimPrefix(jobplan.GetFinalKey(plan, task), jobplan.GetOutputRoot(plan))
 	case result.Blob.IsInline():

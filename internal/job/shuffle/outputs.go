@@ -111,6 +111,8 @@ type StageRange struct {
 	Offset int64
 	// WithdrawnTaskHashes is the ended job's list of tasks that count as failed despite their rows.
 	WithdrawnTaskHashes []uint64
+	// GroupTask, unless nil, selects the outputs of its group.
+	GroupTask *jobpb.Task
 	// Check, unless nil, gets each output before it is written.
 	Check *inputcheck.Stream
 }
@@ -133,7 +135,7 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 		scanOutputs := func(ctx context.Context, visit func([]*metadatapb.TaskResult) error) error {
 			return objects.Metadata.ScanOutputs(ctx, selection.Plan.Id, selection.Stage, selection.Partition, visit)
 		}
-		err := metadata.ScanWithTimeout(ctx, job.RequestTimeout, scanOutputs, func(rows []*metadatapb.TaskResult) error {
+		emitRows := func(rows []*metadatapb.TaskResult) error {
 			rowCount += int64(len(rows))
 			extents, err := selection.listExtents(ctx, objects.Metadata, rows)
 			if err != nil {
@@ -148,7 +150,11 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 				}
 			}
 			return nil
-		})
+		}
+		if selection.GroupTask != nil {
+			return ScanUpstreamRows(ctx, objects.Metadata, selection.Plan, selection.GroupTask, emitRows)
+		}
+		err := metadata.ScanWithTimeout(ctx, job.RequestTimeout, scanOutputs, emitRows)
 		if err == nil && jobplan.GetPartitionCount(selection.Plan, selection.Stage) > 1 {
 			// The scan has skipped rows. They are only ever deleted together with their counts.
 			var counts map[uint32]metadata.PhaseCounts

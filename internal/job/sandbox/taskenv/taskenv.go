@@ -11,9 +11,12 @@ const (
 	InputVariable          = "MOBULA_INPUT"
 	InputDirectoryVariable = "MOBULA_INPUT_DIR"
 	JobIDVariable          = "MOBULA_JOB_ID"
+	GroupVariable          = "MOBULA_GROUP"
 )
 
 const (
+	// InputDirectory holds the files that a task reads.
+	InputDirectory = "/input"
 	// ReportPath is the FIFO to which a command's inserted checks write their records. A NUL ends each.
 	ReportPath = "/mobula/report"
 	// FirstSubstitutionDescriptor is that of a program's first process substitution. Bash counts down from it.

@@ -1,0 +1,109 @@
+package plan
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"iter"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+)
+
+const (
+	// TaskNamePrefix starts the name of a task of a job with a table.
+	TaskNamePrefix = "task-"
+	// maxRowDescriptionSize bounds the variables in the provenance of each published file.
+	maxRowDescriptionSize = 1024
+)
+
+// FormatTaskName returns the name of the task with this number, which has at most width digits.
+func FormatTaskName(number, width int) string {
+	const padding = TaskNamePrefix + "0000000000"
+	digits := strconv.Itoa(number)
+	return padding[:len(TaskNamePrefix)+width-len(digits)] + digits
+}
+
+// IsSheetRow reports whether the task is a row of --tasks. It then has any number of objects, and none is its stdin.
+func IsSheetRow(task *jobpb.Task) bool {
+	return task.Stage == 0 && task.Row != nil && task.Row.InputUrl == ""
+}
+
+// ListObjects yields the task's input, if it has one, and its sidecars, with their indexes in a row's Paths.
+func ListObjects(task *jobpb.Task) iter.Seq2[int, *metadatapb.PinnedObject] {
+	return func(yield func(int, *metadatapb.PinnedObject) bool) {
+		continues := task.Input == nil || yield(0, task.Input)
+		for index := 0; continues && index < len(task.Sidecars); index++ {
+			continues = yield(index+1, task.Sidecars[index])
+		}
+	}
+}
+
+// ListVariables returns the NAME=VALUE pairs that the task's commands get in addition to the job's.
+func ListVariables(plan *jobpb.Plan, task *jobpb.Task) []string {
+	if group := task.Group; group != nil {
+		variables := []string{taskenv.GroupVariable + "=" + group.Value}
+		if name := plan.Stages[task.Stage].GroupVariable; name != "" {
+			variables = append(variables, name+"="+group.Value)
+		}
+		return variables
+	}
+	variables, paths := slices.Clone(task.Row.GetVariables()), task.Row.GetPathVariables()
+	for index := 0; len(paths) > 0; index++ {
+		if name := paths[0][:strings.IndexByte(paths[0], '=')+1]; strings.HasPrefix(variables[index], name) {
+			variables[index], paths = paths[0], paths[1:]
+		}
+	}
+	return variables
+}
+
+// GetResultRow returns the part of the task's row that its result keeps, or nil.
+func GetResultRow(task *jobpb.Task) *jobpb.Row {
+	if task.Row == nil {
+		return nil
+	}
+	return &jobpb.Row{Variables: task.Row.Variables, Occurrence: task.Row.Occurrence, InputUrl: task.Row.InputUrl}
+}
+
+// DescribeRow returns the row's input and variables. Rows have the same description exactly if those are equal,
+// whatever their positions and the order of their columns.
+func DescribeRow(row *jobpb.Row) string {
+	description := []byte(row.InputUrl)
+	for _, assignment := range slices.Sorted(slices.Values(row.Variables)) {
+		name, value, _ := strings.Cut(assignment, "=")
+		description = strconv.AppendQuote(append(description, " "+name+"="...), value)
+	}
+	if len(description) > maxRowDescriptionSize {
+		start := strings.ToValidUTF8(string(description[:maxRowDescriptionSize/2]), "")
+		description = fmt.Appendf(nil, "%s... sha256:%x", start, sha256.Sum256(description))
+	}
+	return strings.TrimPrefix(string(description), " ")
+}
+
+// DescribeInput names what the task of stage 0 with rowKey has read, in any job. row is that of its result.
+func DescribeInput(rowKey []byte, row *jobpb.Row) string {
+	if row != nil {
+		return DescribeRow(row)
+	}
+	return ParseInputRowKey(rowKey).String()
+}
+
+// GetReuseKey returns what a task of stage 0 shares with the one task of another job whose result it may take.
+func GetReuseKey(rowKey []byte, row *jobpb.Row) string {
+	if row == nil {
+		return string(GetMatchKey(0, rowKey))
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", row.Occurrence, DescribeRow(row)))
+	return string(digest[:16])
+}
+
+// FormatSidecarRule returns the rule as the user writes it.
+func FormatSidecarRule(rule *jobpb.SidecarRule) string {
+	if rule.OldSuffix == "" && !strings.Contains(rule.NewSuffix, "=") {
+		return rule.NewSuffix
+	}
+	return rule.OldSuffix + "=" + rule.NewSuffix
+}

@@ -1,0 +1,141 @@
+// Package table is the source of the tasks of stage 0. It reads the sheet of --tasks and the values of --each, encodes
+// them for a hidden object that the job pins, and turns that or a listing into tasks. See journal/task-tables.md.
+package table
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode/utf8"
+)
+
+const byteOrderMark = "\ufeff"
+
+// sheetReader splits a text into the records of RFC 4180. Unlike encoding/csv, it keeps a quote inside an unquoted
+// cell without accepting an unterminated quoted one, and its cells share the text's memory.
+type sheetReader struct {
+	remainder string
+	separator byte
+	// lineNumber is that of the start of remainder.
+	lineNumber int
+}
+
+// newSheetReader takes the separator from the first line that has one of its own or a name. No valid name contains one.
+func newSheetReader(text string) *sheetReader {
+	r := &sheetReader{remainder: strings.TrimPrefix(text, byteOrderMark), separator: ',', lineNumber: 1}
+	if rest, hasHint := strings.CutPrefix(r.remainder, "sep="); hasHint && strings.IndexAny(rest, "\r\n") == 1 {
+		r.separator, r.remainder = rest[0], rest[1:] // Excel's declaration.
+		return r
+	}
+	for line := range strings.FieldsFuncSeq(r.remainder, func(c rune) bool { return c == '\r' || c == '\n' }) {
+		if index := strings.IndexAny(line, ",\t;"); index >= 0 {
+			r.separator = line[index]
+		}
+		if strings.Trim(line, ",\t; \"") != "" {
+			break
+		}
+	}
+	return r
+}
+
+// readRecord appends the cells of the next record. remainder is not empty.
+func (r *sheetReader) readRecord(cells []string) ([]string, error) {
+	for {
+		var cell string
+		if !strings.HasPrefix(r.remainder, `"`) {
+			end := r.findCellEnd()
+			cell, r.remainder = r.remainder[:end], r.remainder[end:]
+		} else if quoted, err := r.readQuotedCell(); err != nil {
+			return nil, err
+		} else {
+			cell = quoted
+		}
+		cells = append(cells, cell)
+		if r.remainder == "" || r.remainder[0] != r.separator {
+			r.remainder, r.lineNumber = strings.TrimPrefix(strings.TrimPrefix(r.remainder, "\r"), "\n"), r.lineNumber+1
+			return cells, nil
+		}
+		r.remainder = r.remainder[1:]
+	}
+}
+
+func (r *sheetReader) findCellEnd() int {
+	for index := range len(r.remainder) {
+		if character := r.remainder[index]; character == r.separator || character == '\n' || character == '\r' {
+			return index
+		}
+	}
+	return len(r.remainder)
+}
+
+func (r *sheetReader) readQuotedCell() (string, error) {
+	end := 1
+	for ; ; end += 2 {
+		offset := strings.IndexByte(r.remainder[end:], '"')
+		if offset < 0 {
+			return "", errors.New("a quoted cell has no closing quote")
+		}
+		if end += offset; !strings.HasPrefix(r.remainder[end:], `""`) {
+			break
+		}
+	}
+	cell := r.remainder[1:end]
+	if r.remainder = r.remainder[end+1:]; r.findCellEnd() > 0 {
+		return "", errors.New("text follows the closing quote of a cell; quote the whole cell, and double its quotes")
+	}
+	r.lineNumber += strings.Count(cell, "\n")
+	return strings.ReplaceAll(cell, `""`, `"`), nil
+}
+
+func isBlank(cells []string) bool {
+	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+}
+
+// scanSheet visits the header and then each row that is not blank. cells is valid only during the call.
+// Its errors, and those of the visitors, name the line.
+func scanSheet(text string, visitHeader, visitRow func(cells []string) error) (err error) {
+	reader := newSheetReader(text)
+	var cells []string
+	// A spreadsheet may save empty columns after the named ones.
+	var width, columnCount, rowCount int
+	visitRecord := func() error {
+		switch {
+		case isBlank(cells):
+			return nil
+		case slices.ContainsFunc(cells, isInvalidText):
+			return errors.New("it has a NUL byte or invalid UTF-8; save the table as UTF-8")
+		case width == 0:
+			for width, columnCount = len(cells), len(cells); cells[columnCount-1] == ""; {
+				columnCount--
+			}
+			return visitHeader(slices.Clone(cells[:columnCount]))
+		case len(cells) != width:
+			return fmt.Errorf("the row has %d cells and the header has %d; quote a cell that contains %q, "+
+				"and remove any title above the header", len(cells), width, reader.separator)
+		case !isBlank(cells[columnCount:]):
+			return errors.New("the row has a cell in a column without a name; remove any title above the header")
+		}
+		rowCount++
+		return visitRow(cells[:columnCount])
+	}
+	lineNumber := 1
+	for reader.remainder != "" && err == nil {
+		lineNumber = reader.lineNumber
+		if cells, err = reader.readRecord(cells[:0]); err == nil {
+			err = visitRecord()
+		}
+	}
+	if rowCount == 0 {
+		err = cmp.Or(err, errors.New("the table is empty: it needs a header and at least one row"))
+	}
+	if err != nil {
+		return fmt.Errorf("line %d: %w", lineNumber, err)
+	}
+	return nil
+}
+
+func isInvalidText(text string) bool {
+	return strings.IndexByte(text, 0) >= 0 || !utf8.ValidString(text)
+}
