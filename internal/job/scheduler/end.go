@@ -117,7 +117,7 @@ func markEnded(record *jobpb.Record, progress *jobpb.Progress, counts map[uint32
 		InputCount: progress.InputCount, SucceededCount: succeededCount, FailedCount: progress.InputCount - succeededCount,
 		RetryCount: progress.RetryCount, RemoteInputCount: progress.RemoteInputCount, Stage: progress.Stage, Stderr: progress.Stderr,
 		ReusedCount: progress.ReusedCount, HiddenCount: progress.HiddenCount, CpuUs: progress.CpuUs,
-		IsInputCountPartial: progress.IsInputCountPartial,
+		IsInputCountPartial: progress.IsInputCountPartial, GroupCounts: progress.GroupCounts,
 	}
 	hasFailure := false
 	for stage := range uint32(len(record.Plan.Stages)) {

@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/service"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -35,7 +36,11 @@ func (s rowKeySet) hasKey(rowKey []byte) bool {
 func (r *runner) addInputTasks(finished rowKeySet) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	go r.countInputsAfterPause(ctx)
+	source, err := table.OpenSource(ctx, r.objects, r.initial.Plan)
+	if err != nil {
+		return err
+	}
+	go r.countInputsAfterPause(ctx, source)
 	record, err := r.prepareEnvironment()
 	if err != nil {
 		return err
@@ -70,7 +75,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for shard := range plan.SnapshotIndexes {
-		group.Go(func() error { return r.listShard(groupContext, shard, addPage) })
+		group.Go(func() error { return r.listStream(groupContext, source.NewScan(shard), addPage) })
 	}
 	if err = group.Wait(); err == nil {
 		r.post(func() {
@@ -82,9 +87,8 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	return err
 }
 
-// listShard scans the shard's inputs whenever resumeScans permits it.
-func (r *runner) listShard(ctx context.Context, shard int, addPage func([]*jobpb.Task) (bool, error)) (err error) {
-	scan := jobplan.NewInputScan(r.objects.Metadata, r.initial.Plan, shard)
+// listStream continues scan whenever resumeScans permits it.
+func (r *runner) listStream(ctx context.Context, scan table.Scan, addPage func([]*jobpb.Task) (bool, error)) (err error) {
 	for hasMore := true; hasMore && err == nil; {
 		waiter := make(chan struct{})
 		r.post(func() { r.listing.waiters = append(r.listing.waiters, waiter) })
@@ -99,12 +103,12 @@ func (r *runner) listShard(ctx context.Context, shard int, addPage func([]*jobpb
 		})
 		r.post(func() { r.listing.scanCount-- })
 	}
-	r.post(func() { r.hiddenCount += scan.HiddenCount })
+	r.post(func() { r.hiddenCount += scan.GetHiddenCount() })
 	return err
 }
 
 // countInputsAfterPause gives the status the input count of a job whose listing has paused.
-func (r *runner) countInputsAfterPause(ctx context.Context) {
+func (r *runner) countInputsAfterPause(ctx context.Context, source table.Source) {
 	select {
 	case <-r.paused:
 	case <-ctx.Done():
@@ -116,7 +120,7 @@ func (r *runner) countInputsAfterPause(ctx context.Context) {
 	for shard := range r.initial.Plan.SnapshotIndexes {
 		group.Go(func() error {
 			return runWithPermit(ctx, r.memory.scans, func() error {
-				count, err := jobplan.CountInputs(ctx, r.objects.Metadata, r.initial.Plan, shard)
+				count, err := source.CountTasks(ctx, shard)
 				total.Add(count)
 				return err
 			})

@@ -28,13 +28,17 @@ func (m *machine) estimateBacklog(n *node) time.Duration {
 	return busyDuration / time.Duration(n.finishedCount+1) * time.Duration(n.pendingCount) / 2
 }
 
-// reserveTransfer accounts for a copy of t from holder, unless it would save less than overflowMargin of wait.
-func (m *machine) reserveTransfer(holder *node, t *task, wait time.Duration) bool {
+// reserveTransfer accounts for a copy of t from holder to n, unless it would save less than overflowMargin of wait.
+func (m *machine) reserveTransfer(holder, n *node, t *task, wait time.Duration) bool {
+	if n.hasSharedCopy(t) {
+		return true
+	}
 	endsAt := max(m.now, holder.transfersEndAt) + time.Duration(float64(t.size)/assumedTransferRate*float64(time.Second))
 	if endsAt+overflowMargin > m.now+wait {
 		return false
 	}
 	holder.transfersEndAt = endsAt
+	n.recordSharedCopy(t)
 	return true
 }
 
@@ -71,7 +75,7 @@ func (m *machine) takeOverflow(n *node) {
 		}
 		for holder.site == n.site && m.acceptsOverflow(n) {
 			t := holder.queue.findSmallest(func(t *task) bool { return t.state == taskPending && slices.Contains(t.holders, holder.id) })
-			if t == nil || !m.reserveTransfer(holder, t, m.estimateBacklog(holder)) {
+			if t == nil || !m.reserveTransfer(holder, n, t, m.estimateBacklog(holder)) {
 				break
 			}
 			m.assignOverflow(t, n)
@@ -116,7 +120,7 @@ func (m *machine) overflowQueuedAttempts() {
 		})
 		if n == nil {
 			isSiteFull[site] = true
-		} else if m.reserveTransfer(a.node, t, m.now-a.since) {
+		} else if m.reserveTransfer(a.node, n, t, m.now-a.since) {
 			m.assignOverflow(t, n)
 		}
 	}

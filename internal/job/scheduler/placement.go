@@ -23,6 +23,9 @@ func newTaskSpec(task *jobpb.Task) taskSpec {
 	for index, stored := range source.GetCopies() {
 		spec.holders[(uint64(index)+source.Checksum>>1)%uint64(len(spec.holders))] = rpc.NodeID(stored.Node)
 	}
+	if task.Row != nil {
+		spec.placeRow(task)
+	}
 	return spec
 }
 
@@ -195,6 +198,7 @@ func (m *machine) assignTask(t *task, n *node) *attempt {
 	}
 	n.attempts, t.attempts, t.state = append(n.attempts, attemptEntry{a.id, m.now, a}), append(t.attempts, a), taskAssigned
 	m.markDirty(n)
+	n.requestSize += len(t.payload)
 	n.request.Assignments = append(n.request.Assignments, &jobpb.Assignment{
 		Attempt: a.id, Task: t.payload, Remote: !slices.Contains(t.holders, n.id), MaxPieceCount: uint32(pieceCount),
 	})

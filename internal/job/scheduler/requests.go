@@ -48,7 +48,7 @@ func (m *machine) flush() (exchanges []exchange, batches []*commitBatch) {
 // takeRequest ends the request that n has collected. An empty one is needed if the agent must hold one.
 func (m *machine) takeRequest(n *node) (_ exchange, isNeeded bool) {
 	request := n.request
-	n.request = nil
+	n.request, n.requestSize = nil, 0
 	isProbeDue := n.isSuspended && n.isLive && m.now-n.lastContact >= probeInterval
 	needsPoll := n.outstandingCount == 0 && (len(n.attempts) > 0 || isProbeDue)
 	if !needsPoll && len(request.Assignments)+len(request.RevokedAttempts) == 0 {

@@ -81,6 +81,8 @@ type runner struct {
 	inputCount, totalInputCount int64
 	// hiddenCount is the sum over the shards whose listing has ended.
 	hiddenCount int64
+	// groupCounts is as in jobpb.Progress. It is replaced, never changed.
+	groupCounts map[uint32]int64
 	listing     listingState
 	// waiters are closed when the count of unfinished tasks is at most their value.
 	waiters map[chan struct{}]int
@@ -321,7 +323,7 @@ func (r *runner) getProgress() *jobpb.Progress {
 		EndedReducerCount: reducerCounts.succeeded + reducerCounts.failed, FailedReducerCount: reducerCounts.failed, CpuUs: r.machine.cpuMicroseconds,
 		InputCount: max(r.inputCount, r.totalInputCount), SucceededCount: counts.succeeded, FailedCount: counts.failed, RemoteInputCount: counts.remote,
 		RunningCount: r.machine.countRunning(), RetryCount: r.machine.retryCount, Stage: r.stage, ReusedCount: counts.reused,
-		HiddenCount: r.hiddenCount, IsInputCountPartial: r.totalInputCount == 0,
+		HiddenCount: r.hiddenCount, GroupCounts: r.groupCounts, IsInputCountPartial: r.totalInputCount == 0,
 		Waiting: cmp.Or(r.listing.waiting, r.machine.describeWaiting(), r.describeQuotaWait(), r.describeInitWait()), Stderr: r.machine.stderr.Summarize(),
 	}
 }

@@ -15,6 +15,7 @@ import (
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -104,7 +105,8 @@ func (r *runner) writeCheckpoints() error {
 				}
 				record.Progress = &jobpb.Progress{
 					InputCount: progress.InputCount, HiddenCount: progress.HiddenCount, RetryCount: progress.RetryCount,
-					Stage: progress.Stage, CpuUs: cpuTime, IsInputCountPartial: progress.IsInputCountPartial,
+					Stage: progress.Stage, CpuUs: cpuTime, GroupCounts: progress.GroupCounts,
+					IsInputCountPartial: progress.IsInputCountPartial,
 				}
 			})
 		}
@@ -148,11 +150,21 @@ func (r *runner) runStages() error {
 		if err != nil {
 			return err
 		}
-		if stage == 0 {
-			err = r.addInputTasks(finished)
-		} else {
+		if stage > 0 {
 			r.upstreamCounts.Store(new(counts[:stage]))
+		}
+		// omittedCount counts the failed groups that keep no later phase from running.
+		var omittedCount int64
+		switch {
+		case stage == 0:
+			err = r.addInputTasks(finished)
+		case jobplan.HasGroups(plan, stage):
+			omittedCount, err = r.addGroupTasks(stage, finished, counts[stage-1])
+		default:
 			r.addReduceTasks(stage, finished, counts[stage-1], upstreamFailure)
+		}
+		if errors.Is(err, table.ErrUnusable) {
+			return r.endJob(nil, err.Error())
 		}
 		if errors.Is(err, metadata.ErrNoSuchSnapshot) {
 			return r.endJob(nil, "the pinned inputs were lost in a restore of the metadata; submit the job again")
@@ -176,7 +188,7 @@ func (r *runner) runStages() error {
 				return err
 			}
 		}
-		switch failedCount := counts[stage].failed; {
+		switch failedCount := counts[stage].failed - omittedCount; {
 		case failedCount == 0 || upstreamFailure != nil:
 		case stage > 0:
 			upstreamFailure = jobplan.NewFailure(api.UpstreamFailed, "%d reduce tasks of phase %d failed", failedCount, plan.Stages[stage].FirstPhase)

@@ -28,6 +28,8 @@ type taskSpec struct {
 	shard uint32
 	// failure is the result of a task that cannot run.
 	failure *jobpb.Failure
+	// sharedCopyID, unless zero, is equal in tasks that share a temporary copy.
+	sharedCopyID uint64
 	// raisedMemoryBytes is as in the jobpb.Task.
 	raisedMemoryBytes uint64
 }
@@ -104,6 +106,8 @@ type node struct {
 	idleSince time.Duration
 	// transfersEndAt is when the temporary copies that were ordered from this node are expected to be complete.
 	transfersEndAt time.Duration
+	// sharedCopyIDs are those of the node's last overflow assignments.
+	sharedCopyIDs []uint64
 	// declinedUntil ends the period without overflow assignments that follows a declined one.
 	declinedUntil time.Duration
 	// retainedCount counts the session's results that the agent retains and that are not committed.
@@ -112,11 +116,20 @@ type node struct {
 	settledAttempts []uint64
 	// request collects what the next flush sends. The node is in dirty exactly if it is set.
 	request *jobpb.ExchangeRequest
+	// requestSize is that of the tasks in request.
+	requestSize int
+}
+
+// maxRequestSize ends the assignments of one request, since a row or a group may have megabytes.
+const maxRequestSize = 8 << 20
+
+func (n *node) admitsAssignment() bool {
+	return n.isUsable() && n.requestSize < maxRequestSize && n.budget.admitsAttempt()
 }
 
 func (n *node) isUsable() bool { return n.isLive && n.slotCount > 0 && !n.isSuspended }
 func (n *node) hasRoom() bool {
-	return n.isUsable() && len(n.attempts) < n.window && n.budget.admitsAttempt()
+	return n.admitsAssignment() && len(n.attempts) < n.window
 }
 
 // lacksWork reports whether n needs a task now. A node with more attempts can wait for its next request.
@@ -125,7 +138,7 @@ func (n *node) lacksWork() bool {
 }
 
 func (n *node) isIdle() bool {
-	return n.isUsable() && len(n.attempts) < n.slotCount && n.budget.admitsAttempt()
+	return n.admitsAssignment() && len(n.attempts) < n.slotCount
 }
 
 type delayedTask struct {
