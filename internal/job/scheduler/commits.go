@@ -1,10 +1,12 @@
 package scheduler
 
-// Results wait in one queue for each shard. A batch leaves when it is full, or the shard has no other, or the stage ends. A result
-// counts once its batch is durable in both sites. While too many results wait, no task is assigned. See journal/bulk-commit.md.
+// Results wait in one queue for each shard. A batch leaves when it is full, or the commit interval has passed, or the stage
+// ends. A result counts once its batch is durable in both sites. While too many results wait, no task is assigned.
+// See journal/bulk-commit.md and job-critical-path.md.
 
 import (
 	"slices"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -16,7 +18,11 @@ const (
 	// maxBatchesInFlight bounds one shard's unanswered batches.
 	maxBatchesInFlight = 12
 	// maxBatchResultCount bounds the time for which a batch delays the writes behind it in the log.
-	maxBatchResultCount = 128
+	maxBatchResultCount = 256
+	// A log entry costs as much as hundreds of results. So batches that are not full leave together, at intervals of
+	// the stage's age over commitIntervalDivisor, and at most maxCommitInterval.
+	commitIntervalDivisor = 4
+	maxCommitInterval     = time.Second
 	// maxBatchSize ends a batch once its results have this many bytes.
 	maxBatchSize = 256 << 10
 	// Assignments stop at maxUncommittedCount results, and resume at three quarters of it.
@@ -94,19 +100,23 @@ func (m *machine) hasAllResults() bool { return m.uncommittedCount == m.unfinish
 
 // takeBatches returns the batches that are due.
 func (m *machine) takeBatches() (batches []*commitBatch) {
+	isIntervalOver := m.now >= m.nextCommitAt
 	for shard := range m.commitQueues {
 		queue := &m.commitQueues[shard]
-		for queue.isDue(m.hasAllResults()) {
+		for queue.isDue(isIntervalOver || m.hasAllResults()) {
 			batches = append(batches, &commitBatch{uint32(shard), queue.takeCommits()})
 			queue.inFlightCount++
 		}
 	}
+	if isIntervalOver && len(batches) > 0 {
+		m.nextCommitAt = m.now + min((m.now-m.stageStart)/commitIntervalDivisor, maxCommitInterval)
+	}
 	return batches
 }
 
-func (q *commitQueue) isDue(isStageEnding bool) bool {
+func (q *commitQueue) isDue(acceptsPartialBatch bool) bool {
 	isFull := len(q.commits) >= maxBatchResultCount || q.byteCount >= maxBatchSize
-	return len(q.commits) > 0 && q.inFlightCount < maxBatchesInFlight && (isFull || q.inFlightCount == 0 || isStageEnding)
+	return len(q.commits) > 0 && q.inFlightCount < maxBatchesInFlight && (isFull || acceptsPartialBatch)
 }
 
 func (q *commitQueue) takeCommits() (taken []commit) {

@@ -68,6 +68,8 @@ type machine struct {
 	// commitQueues is indexed by shard. uncommittedCount counts the results in them and in unanswered batches.
 	commitQueues                   []commitQueue
 	uncommittedCount, backlogLimit int
+	// nextCommitAt ends the commit interval.
+	stageStart, nextCommitAt time.Duration
 
 	lastAttemptID, lastSession uint64
 	cancellation               *jobpb.Failure
@@ -138,6 +140,7 @@ func (m *machine) revokeQueuedAttempts(n *node) {
 // beginStage starts a stage that already has the rows in counts.
 func (m *machine) beginStage(counts stageCounts) {
 	m.counts, m.sampleCount, m.sampleSize, m.sampleDuration = counts, 0, 0, 0
+	m.stageStart, m.nextCommitAt = m.now, m.now
 }
 
 func (m *machine) addTask(spec taskSpec) {
