@@ -40,6 +40,8 @@ const (
 	snapshotScanInterval = time.Minute
 	spacePollInterval    = time.Second
 	sweepInterval        = 10 * time.Minute
+	// cleanupDelay lets a waiting client read a job's end first. Its reads would wait for the entries of the cleanup.
+	cleanupDelay = 50 * time.Millisecond
 	// maxCleanupCount bounds the jobs that one scan cleans up at once.
 	maxCleanupCount = 16
 	// listingTimeout bounds the wait of a status request for the input count.
@@ -150,6 +152,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 		s.quotas.removeJob(claim.Plan)
 		s.recordInterruption(id, context.Cause(r.ctx), time.Since(start))
 		if err == nil {
+			wait.Pause(s.ctx, cleanupDelay)
 			err = service.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
 		}
 		if err != nil && s.ctx.Err() == nil && !errors.Is(context.Cause(r.ctx), errSuperseded) {

@@ -1,9 +1,10 @@
 package shard
 
-// Lookups and listings wait only for the unapplied entries that name one of their keys. A resolution
+// Lookups, listings and reads of a job wait only for the unapplied entries that name one of their keys. A resolution
 // names none: the write that it decides is already pending, and FindBlockers makes them wait for that.
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -25,10 +26,13 @@ func makeBlobSpan(stored *blobpb.Blob) consensus.Span {
 	return consensus.NewKeySpan(binary.BigEndian.AppendUint64(makeKey(tableCopy, stored.GetId().GetWriter(), ""), stored.GetId().GetSequence()))
 }
 
+// makeJobSpan stands for a job's record and its counts of results.
+func makeJobSpan(id string) consensus.Span { return consensus.NewKeySpan(makeNameKey(tableJob, id)) }
+
 // AppendWrittenSpans implements consensus.SpanLister.
 func (*Machine) AppendWrittenSpans(spans []consensus.Span, encoded []byte) []consensus.Span {
 	var command metadatapb.Command
-	if command.UnmarshalVTUnsafe(encoded) != nil {
+	if command.UnmarshalVTUnsafe(encoded) != nil || command.Restored {
 		return append(spans, consensus.Span{})
 	}
 	for _, encodedMutation := range command.Mutations {
@@ -53,15 +57,19 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 	case *metadatapb.Mutation_CompleteUpload:
 		return append(spans, makeObjectSpan(bucketID, operation.CompleteUpload.GetObject().GetKey()))
 	case *metadatapb.Mutation_CommitResult:
+		spans = append(spans, makeJobSpan(operation.CommitResult.GetResult().GetJobId()))
 		return append(spans, makeObjectSpan(bucketID, operation.CommitResult.GetOutput().GetKey()))
 	case *metadatapb.Mutation_ChangeCopy:
 		return append(spans, makeBlobSpan(operation.ChangeCopy.GetBlob()))
 	case *metadatapb.Mutation_DeletePrefix:
 		return append(spans, makePrefixSpan(bucketID, operation.DeletePrefix.GetPrefix()))
 	case *metadatapb.Mutation_CommitBatch:
+		spans = append(spans, makeJobSpan(operation.CommitBatch.GetJobId()))
 		return append(spans, makePrefixSpan(bucketID, operation.CommitBatch.GetNaming().GetKeyPrefix()))
+	case *metadatapb.Mutation_PutJob:
+		return append(spans, makeJobSpan(operation.PutJob.GetId()))
 	case *metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_AbortUpload,
-		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_PutJob, *metadatapb.Mutation_SetClock,
+		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_SetClock,
 		*metadatapb.Mutation_AddPinKeys, *metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
 		return spans
 	default:
@@ -72,11 +80,19 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 
 // HasReadSpans reports whether query's answer depends only on the spans that ListReadSpans returns.
 func HasReadSpans(query *metadatapb.Query) bool {
-	return query.GetGetObjects() != nil || query.GetListObjects() != nil
+	return query.GetGetObjects() != nil || query.GetListObjects() != nil || getReadJobID(query) != ""
 }
 
-// ListReadSpans returns the keys and blobs of a batch of lookups, or the range that a page of a listing has covered.
+// getReadJobID returns "" unless query reads only what makeJobSpan stands for.
+func getReadJobID(query *metadatapb.Query) string {
+	return cmp.Or(query.GetGetJob(), query.GetCountResults())
+}
+
+// ListReadSpans returns the job, the keys and blobs of a batch of lookups, or the range that a page of a listing has covered.
 func ListReadSpans(query *metadatapb.Query, answer *metadatapb.Answer) []consensus.Span {
+	if id := getReadJobID(query); id != "" {
+		return []consensus.Span{makeJobSpan(id)}
+	}
 	if request := query.GetListObjects(); request != nil {
 		_, lower, upper := computeListingBounds(request, query.Cursor)
 		if answer.Cursor != nil {

@@ -68,3 +68,22 @@ func TestListingSpanEndsAtCursor(t *testing.T) {
 	assert.Equal(t, "b/2 b/3 ", selectCoveredKeys(ListReadSpans(query, &metadatapb.Answer{})))
 	assert.Equal(t, "b/2 ", selectCoveredKeys(ListReadSpans(query, &metadatapb.Answer{Cursor: makeKey(tableObject, testBucketID, "b/3")})))
 }
+
+func TestReadOfAJobConflictsOnlyWithItsOwnEntries(t *testing.T) {
+	for _, query := range []*metadatapb.Query{
+		{Operation: &metadatapb.Query_GetJob{GetJob: "job"}}, {Operation: &metadatapb.Query_CountResults{CountResults: "job"}},
+	} {
+		assert.True(t, HasReadSpans(query))
+		read := ListReadSpans(query, &metadatapb.Answer{})[0]
+		for _, id := range []string{"job", "job2"} {
+			for _, mutation := range []*metadatapb.Mutation{
+				{Operation: &metadatapb.Mutation_PutJob{PutJob: &metadatapb.Job{Id: id}}},
+				{Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: &metadatapb.ResultBatch{JobId: id}}},
+				{Operation: &metadatapb.Mutation_CommitResult{CommitResult: &metadatapb.CommitResult{Result: &metadatapb.TaskResult{JobId: id}}}},
+			} {
+				isRead := func(written consensus.Span) bool { return bytes.Equal(written.Start, read.Start) }
+				assert.Equal(t, id == "job", slices.ContainsFunc(appendMutationSpan(nil, mutation), isRead), "%T", mutation.Operation)
+			}
+		}
+	}
+}
