@@ -237,7 +237,7 @@ func (l *eventLoop) sendPacket(node rpc.NodeID, box *outbox) {
 		p.sealEnvelope(p.envelope)
 		p.envelope = nil
 	}
-	box.packet.SpareCreditRate = l.host.config.Budget.GetSpareRate()
+	box.packet.SpareCreditRate = l.getReportedSpareRate()
 	box.packet.LateTickCount, box.packet.IsSlow = l.countLateTicks(), l.isHostSlow(l.host.self.ID)
 	// Raft, proposals, reads and probes all recover from a lost packet.
 	packetCount.Add(1)

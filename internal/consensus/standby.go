@@ -1,5 +1,10 @@
 package consensus
 
+import (
+	"math"
+	"slices"
+)
+
 // A commit needs the leader, the lease holder and the leader's neighbour in its site. The other voters are standbys, which
 // deferStandbys selects. Appends to them wait for a tick, and under load so do their acknowledgements: two hosts that are
 // standbys of each other's groups would otherwise release each other's appends without end. See journal/host-cycle.md.
@@ -34,4 +39,17 @@ func (r *replica) flushStandbyAppends() {
 			r.loop.reserveEnvelope(p, 0, sendAtSync)
 		}
 	}
+}
+
+// getReportedSpareRate returns the rate by which this host limits its peers' deferrable work. No write waits for the
+// witness or for a slow host, so those limit nothing until their backlog of entries threatens to need a snapshot.
+func (l *eventLoop) getReportedSpareRate() int32 {
+	self := l.host.self
+	isLimiting := slices.Contains(l.dataSites, self.Site) && !l.isHostSlow(self.ID)
+	for _, r := range l.replicas {
+		if isLimiting || r.countBacklogBytes() > r.getUnappliedLimit()/2 {
+			return l.host.config.Budget.GetSpareRate()
+		}
+	}
+	return math.MaxInt32
 }
