@@ -21,7 +21,7 @@ const (
 	classCount
 )
 
-// Work describes a request. The unit of cost is the commit of one task's result, about 20 µs of CPU on each replica.
+// Work describes a request. The unit of cost is 20 µs of CPU on each replica.
 type Work struct {
 	Class Class
 	Cost  uint32

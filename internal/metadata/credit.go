@@ -11,13 +11,20 @@ import (
 )
 
 const (
-	// rowsPerCredit is the number of keys or copies whose row costs as much to write or delete as one result.
+	// rowsPerCredit is the number of keys or copies whose row costs one credit to write or delete.
 	rowsPerCredit = 4
+	// resultBytesPerCredit charges a result with a short inline output 7 µs, and one with a stored output about twice that.
+	resultBytesPerCredit = 512
 	// stepCost is that of a step of a deletion.
 	stepCost = 1024
-	// scannedRowsPerCredit is the number of rows of a page that cost as much as one result. Only one replica reads them.
+	// scannedRowsPerCredit is the number of rows of a page that cost one credit. Only one replica reads them.
 	scannedRowsPerCredit = 16
 )
+
+// withBatchCost charges by the bytes, which the log, the rows and their compactions follow, and at most 1 for a result.
+func withBatchCost(ctx context.Context, batch *metadatapb.ResultBatch) context.Context {
+	return credit.WithWork(ctx, credit.Work{Class: credit.Job, Cost: uint32(min(len(batch.Results), batch.SizeVT()/resultBytesPerCredit))})
+}
 
 func withRowCost(ctx context.Context, class credit.Class, rowCount int) context.Context {
 	return credit.WithWork(ctx, credit.Work{Class: class, Cost: uint32(rowCount / rowsPerCredit)})

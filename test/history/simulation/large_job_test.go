@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"slices"
 	"strings"
@@ -151,7 +152,8 @@ func newLargeCluster(t *testing.T) *largeCluster {
 	layout := Layout{HasSpares: true, ShardCount: uint32(*jobShardCount), MaxSyncDelay: 2 * time.Millisecond, ExtraMetadataNodeCount: 1}
 	layout.Configure = func(config *node.Config) {
 		config.TaskSlots, config.TaskSimulator, config.MetadataCacheBytes = 1, c.newCoreSimulator(), 1<<30
-		config.Maintenance, config.ReplicaRebuildDelay, config.StateHashInterval = maintenance.Config{}, 0, 0
+		// The inputs have no copies, which maintenance would try to repair.
+		config.Maintenance, config.ReplicaRebuildDelay, config.StateHashInterval = maintenance.Config{Disabled: true}, 0, 0
 	}
 	var err error
 	c.Cluster, err = NewCluster(t.Context(), t.TempDir(), 1, layout)
@@ -289,6 +291,7 @@ func runOutsideBubble(run func()) {
 // TestLargeJob runs jobs on unmodified nodes, in a time in which only tasks, links, syncs and timers count.
 // With -v it prints each job's timeline. See journal/job-critical-path.md.
 func TestLargeJob(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // As in TestPromisesHoldInSimulation.
 	var profile io.Writer
 	if *jobProfilePath != "" {
 		file, err := os.Create(*jobProfilePath)
