@@ -80,6 +80,9 @@ func (s *server) startPuts(caller rpc.NodeID, copies []*blobpb.SmallCopy, done f
 		} else if s.store.IsIndexed(c.Id) {
 			go func() { finish(index, s.confirmExistingCopy(s.store.ctx, c.Id, c.Checksum)) }()
 		} else {
+			if c.IsProvisional {
+				s.refusals.addProvisional(makeKey(c.Id))
+			}
 			newCopies, indexes = append(newCopies, c), append(indexes, index)
 		}
 	}

@@ -13,10 +13,11 @@ const (
 )
 
 var (
-	putMethod   = rpc.NewMethod[blobpb.PutRequest, blobpb.BatchResponse]("blob.Put", rpc.Data).ForStorageNodes()
-	probeMethod = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.Probe", rpc.Data)
-	relayMethod = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.RelayProbe", rpc.Data)
-	chunkMethod = rpc.NewMethod[blobpb.ChunkRequest, blobpb.ChunkResponse]("blob.WriteChunk", rpc.Bulk).
+	putMethod    = rpc.NewMethod[blobpb.PutRequest, blobpb.BatchResponse]("blob.Put", rpc.Data).ForStorageNodes()
+	probeMethod  = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.Probe", rpc.Data)
+	attestMethod = rpc.NewMethod[blobpb.AttestRequest, blobpb.Result]("blob.Attest", rpc.Data)
+	relayMethod  = rpc.NewMethod[blobpb.ProbeRequest, blobpb.ProbeResponse]("blob.RelayProbe", rpc.Data)
+	chunkMethod  = rpc.NewMethod[blobpb.ChunkRequest, blobpb.ChunkResponse]("blob.WriteChunk", rpc.Bulk).
 			ForStorageNodes()
 	commitMethod   = rpc.NewMethod[blobpb.CommitRequest, rpc.Empty]("blob.Commit", rpc.Data).ForStorageNodes()
 	renewMethod    = rpc.NewMethod[blobpb.LeaseRequest, rpc.Empty]("blob.RenewLease", rpc.Data).ForStorageNodes()

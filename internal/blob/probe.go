@@ -4,6 +4,10 @@ package blob
 // An incarnation is random and lives in memory, so one that still runs has forgotten nothing: if a probe
 // finds a copy absent, it has not acknowledged that copy, and it refuses to do so from then on.
 // A refused copy is still stored, and its acknowledgement carries incarnation zero.
+//
+// A store also knows whether a copy is attested, which means that the other site's copies have been durable. A put
+// attests its copy unless that is provisional; a provisional copy needs an AttestRequest. The writer confirms only
+// once every named copy is attested, so a probe that finds a provisional copy refuses it like an absent one.
 
 import (
 	"context"
@@ -14,7 +18,7 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// maxRefusalCount bounds the refusals of one incarnation. At the bound a new one begins.
+// maxRefusalCount bounds the refused and provisional copies of one incarnation. At the bound a new one begins.
 const maxRefusalCount = 1 << 16
 
 type refusalTable struct {
@@ -22,7 +26,8 @@ type refusalTable struct {
 
 	mutex       sync.Mutex
 	incarnation uint64
-	refused     map[key]bool
+	// isRefused has the refused copies, and with the value false the provisional ones.
+	isRefused map[key]bool
 }
 
 func newRefusalTable(maxCount int) *refusalTable {
@@ -31,41 +36,90 @@ func newRefusalTable(maxCount int) *refusalTable {
 	return t
 }
 
-func (t *refusalTable) beginIncarnation() { t.incarnation, t.refused = rand.Uint64()|1, map[key]bool{} }
+func (t *refusalTable) beginIncarnation() {
+	t.incarnation, t.isRefused = rand.Uint64()|1, map[key]bool{}
+}
+
+// setEntry requires the mutex.
+func (t *refusalTable) setEntry(k key, isRefused bool) {
+	if t.isRefused[k] = isRefused; len(t.isRefused) >= t.maxCount {
+		t.beginIncarnation()
+	}
+}
+
+// addProvisional precedes the storing of k.
+func (t *refusalTable) addProvisional(k key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.setEntry(k, t.isRefused[k])
+}
 
 // getAcknowledgement returns the incarnation that acknowledges k, which is in the index.
 func (t *refusalTable) getAcknowledgement(k key) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.refused[k] {
+	if t.isRefused[k] {
 		return 0
 	}
 	return t.incarnation
 }
 
-// refuseIfAbsent reports whether incarnation has not acknowledged k and never will. It reads
-// the index under the mutex, so any acknowledgement either precedes that read or sees the refusal.
-func (t *refusalTable) refuseIfAbsent(store *Store, k key, incarnation uint64) bool {
+// attestCopies returns the incarnation that acknowledges the attestation, or zero if it has refused one of ids.
+func (t *refusalTable) attestCopies(ids []*blobpb.WriteID) (incarnation uint64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if _, err := store.findIntactEntry(k); incarnation != t.incarnation || rpc.GetCode(err) != rpc.Absent {
-		return false
+	incarnation = t.incarnation
+	for _, id := range ids {
+		if k := makeKey(id); t.isRefused[k] {
+			incarnation = 0
+		} else {
+			delete(t.isRefused, k)
+		}
 	}
-	if t.refused[k] = true; len(t.refused) >= t.maxCount {
-		t.beginIncarnation()
+	return incarnation
+}
+
+// probeCopy returns what incarnation knows of k, given that a copy in the index is intact. It reads the index under
+// the mutex, so any acknowledgement either precedes that read or sees the refusal.
+func (t *refusalTable) probeCopy(store *Store, k key, incarnation uint64) blobpb.Presence {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, err := store.findIntactEntry(k)
+	switch _, isUnattested := t.isRefused[k]; {
+	case incarnation != t.incarnation:
+		return blobpb.Presence_PRESENCE_DURABLE
+	case rpc.GetCode(err) == rpc.Absent:
+		t.setEntry(k, true)
+		return blobpb.Presence_PRESENCE_REFUSED
+	case isUnattested:
+		t.setEntry(k, true)
+		return blobpb.Presence_PRESENCE_UNATTESTED
 	}
-	return true
+	return blobpb.Presence_PRESENCE_ATTESTED
 }
 
 func (s *server) handleProbe(ctx context.Context, _ rpc.NodeID, request *blobpb.ProbeRequest) (*blobpb.ProbeResponse, error) {
-	if s.refusals.refuseIfAbsent(s.store, makeKey(request.Id), request.Incarnation) {
-		return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_REFUSED}, nil
+	presence := s.refusals.probeCopy(s.store, makeKey(request.Id), request.Incarnation)
+	if presence == blobpb.Presence_PRESENCE_REFUSED {
+		return &blobpb.ProbeResponse{Presence: presence}, nil
 	}
 	err := s.store.CheckCopy(ctx, request.Id, true)
 	if IsDamage(err) {
 		return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_MISSING}, nil
 	}
 	return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_DURABLE}, err
+}
+
+func (s *server) handleAttest(_ rpc.NodeID, request *blobpb.AttestRequest, reply func(*blobpb.Result, error)) {
+	reply(&blobpb.Result{Incarnation: s.refusals.attestCopies(request.Ids)}, nil)
+}
+
+// StartAttestation tells node that the other site's copies of ids are durable. done runs once and must not block.
+// incarnation is zero after an error, or if a probe has refused one of the copies.
+func (c *Client) StartAttestation(node rpc.NodeID, ids []*blobpb.WriteID, done func(incarnation uint64)) {
+	attestMethod.Start(c.transport, node, &blobpb.AttestRequest{Ids: ids}, func(result *blobpb.Result, _ error) {
+		done(result.GetIncarnation())
+	})
 }
 
 // ServeProbeRelay makes a node forward the probes of peers that cannot reach a store.

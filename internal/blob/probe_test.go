@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 )
 
@@ -18,12 +19,23 @@ func TestRefusalLastsForItsIncarnation(t *testing.T) {
 	first := table.getAcknowledgement(stored)
 	require.NotZero(t, first)
 
-	require.False(t, table.refuseIfAbsent(store, stored, first), "the copy is stored")
-	require.False(t, table.refuseIfAbsent(store, late, first+2), "another incarnation may have acknowledged the copy")
-	require.True(t, table.refuseIfAbsent(store, late, first))
+	require.Equal(t, blobpb.Presence_PRESENCE_ATTESTED, table.probeCopy(store, stored, first))
+	require.Equal(t, blobpb.Presence_PRESENCE_DURABLE, table.probeCopy(store, late, first+2),
+		"another incarnation may have acknowledged the copy")
+	require.Equal(t, blobpb.Presence_PRESENCE_REFUSED, table.probeCopy(store, late, first))
+	table.addProvisional(late)
 	require.Zero(t, table.getAcknowledgement(late))
 
-	require.True(t, table.refuseIfAbsent(store, makeKey(makeID(3)), first))
-	require.Empty(t, table.refused, "the table has reached its bound")
-	require.NotEqual(t, first, table.getAcknowledgement(late))
+	ids := []*blobpb.WriteID{makeID(1)}
+	require.Equal(t, blobpb.Presence_PRESENCE_REFUSED, table.probeCopy(store, makeKey(makeID(3)), first))
+	require.Empty(t, table.isRefused, "the table has reached its bound")
+	second := table.getAcknowledgement(late)
+	require.NotEqual(t, first, second)
+
+	table.addProvisional(stored)
+	require.Equal(t, second, table.attestCopies(ids))
+	require.Equal(t, blobpb.Presence_PRESENCE_ATTESTED, table.probeCopy(store, stored, second))
+	table.addProvisional(stored)
+	require.Equal(t, blobpb.Presence_PRESENCE_UNATTESTED, table.probeCopy(store, stored, second))
+	require.Zero(t, table.attestCopies(ids), "the probe has refused the attestation")
 }

@@ -50,6 +50,7 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads
 		replicationSlots: make(chan struct{}, maxConcurrentReplications),
 	}
 	putMethod.HandleInline(transport, s.handlePut)
+	attestMethod.HandleInline(transport, s.handleAttest)
 	probeMethod.Handle(transport, s.handleProbe)
 	chunkMethod.Handle(transport, s.handleChunk)
 	readMethod.Handle(transport, s.handleRead)

@@ -29,11 +29,16 @@ type Presence int32
 const (
 	// The node did not answer.
 	Presence_PRESENCE_UNKNOWN Presence = 0
+	// The copy is intact. The node is not the named incarnation, and knows nothing of the other copies.
 	Presence_PRESENCE_DURABLE Presence = 1
 	// The named incarnation has not acknowledged the copy, and never will.
 	Presence_PRESENCE_REFUSED Presence = 2
 	// The node has no intact copy, and may have acknowledged one.
 	Presence_PRESENCE_MISSING Presence = 3
+	// The copy is intact, and the other site's copies have been durable.
+	Presence_PRESENCE_ATTESTED Presence = 4
+	// The copy is intact. The named incarnation has not acknowledged its attestation, and never will.
+	Presence_PRESENCE_UNATTESTED Presence = 5
 )
 
 // Enum value maps for Presence.
@@ -43,12 +48,16 @@ var (
 		1: "PRESENCE_DURABLE",
 		2: "PRESENCE_REFUSED",
 		3: "PRESENCE_MISSING",
+		4: "PRESENCE_ATTESTED",
+		5: "PRESENCE_UNATTESTED",
 	}
 	Presence_value = map[string]int32{
-		"PRESENCE_UNKNOWN": 0,
-		"PRESENCE_DURABLE": 1,
-		"PRESENCE_REFUSED": 2,
-		"PRESENCE_MISSING": 3,
+		"PRESENCE_UNKNOWN":    0,
+		"PRESENCE_DURABLE":    1,
+		"PRESENCE_REFUSED":    2,
+		"PRESENCE_MISSING":    3,
+		"PRESENCE_ATTESTED":   4,
+		"PRESENCE_UNATTESTED": 5,
 	}
 )
 
@@ -85,7 +94,9 @@ type SmallCopy struct {
 	Checksum uint64                 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	Data     []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// An encoded Label, here and below.
-	Label         []byte `protobuf:"bytes,15,opt,name=label,proto3" json:"label,omitempty"`
+	Label []byte `protobuf:"bytes,15,opt,name=label,proto3" json:"label,omitempty"`
+	// A staged write may name the copy, and the sender does not know that the other site's copies are durable.
+	IsProvisional bool `protobuf:"varint,4,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -148,6 +159,58 @@ func (x *SmallCopy) GetLabel() []byte {
 	return nil
 }
 
+func (x *SmallCopy) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+// The other site's copies of ids are durable.
+type AttestRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []*WriteID             `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttestRequest) Reset() {
+	*x = AttestRequest{}
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttestRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttestRequest) ProtoMessage() {}
+
+func (x *AttestRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttestRequest.ProtoReflect.Descriptor instead.
+func (*AttestRequest) Descriptor() ([]byte, []int) {
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AttestRequest) GetIds() []*WriteID {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // The copies of one request share a group commit.
 type PutRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -158,7 +221,7 @@ type PutRequest struct {
 
 func (x *PutRequest) Reset() {
 	*x = PutRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[1]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +233,7 @@ func (x *PutRequest) String() string {
 func (*PutRequest) ProtoMessage() {}
 
 func (x *PutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[1]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +246,7 @@ func (x *PutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutRequest.ProtoReflect.Descriptor instead.
 func (*PutRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{1}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *PutRequest) GetCopies() []*SmallCopy {
@@ -211,7 +274,7 @@ type ChunkRequest struct {
 
 func (x *ChunkRequest) Reset() {
 	*x = ChunkRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[2]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +286,7 @@ func (x *ChunkRequest) String() string {
 func (*ChunkRequest) ProtoMessage() {}
 
 func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[2]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +299,7 @@ func (x *ChunkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkRequest.ProtoReflect.Descriptor instead.
 func (*ChunkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{2}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChunkRequest) GetLease() uint64 {
@@ -298,7 +361,7 @@ type ChunkResponse struct {
 
 func (x *ChunkResponse) Reset() {
 	*x = ChunkResponse{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[3]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -310,7 +373,7 @@ func (x *ChunkResponse) String() string {
 func (*ChunkResponse) ProtoMessage() {}
 
 func (x *ChunkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[3]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -323,7 +386,7 @@ func (x *ChunkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChunkResponse.ProtoReflect.Descriptor instead.
 func (*ChunkResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{3}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChunkResponse) GetCongested() bool {
@@ -346,7 +409,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[4]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +421,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[4]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +434,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{4}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitRequest) GetLease() uint64 {
@@ -420,7 +483,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[5]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +495,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[5]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +508,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{5}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseRequest) GetLease() uint64 {
@@ -479,7 +542,7 @@ type ReadRequest struct {
 
 func (x *ReadRequest) Reset() {
 	*x = ReadRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[6]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -491,7 +554,7 @@ func (x *ReadRequest) String() string {
 func (*ReadRequest) ProtoMessage() {}
 
 func (x *ReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[6]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -504,7 +567,7 @@ func (x *ReadRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRequest.ProtoReflect.Descriptor instead.
 func (*ReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{6}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReadRequest) GetId() *WriteID {
@@ -573,7 +636,7 @@ type ReadResponse struct {
 
 func (x *ReadResponse) Reset() {
 	*x = ReadResponse{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[7]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +648,7 @@ func (x *ReadResponse) String() string {
 func (*ReadResponse) ProtoMessage() {}
 
 func (x *ReadResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[7]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +661,7 @@ func (x *ReadResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResponse.ProtoReflect.Descriptor instead.
 func (*ReadResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{7}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadResponse) GetData() []byte {
@@ -628,7 +691,7 @@ type Range struct {
 
 func (x *Range) Reset() {
 	*x = Range{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[8]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +703,7 @@ func (x *Range) String() string {
 func (*Range) ProtoMessage() {}
 
 func (x *Range) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[8]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +716,7 @@ func (x *Range) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Range.ProtoReflect.Descriptor instead.
 func (*Range) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{8}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Range) GetId() *WriteID {
@@ -693,7 +756,7 @@ type RangesRequest struct {
 
 func (x *RangesRequest) Reset() {
 	*x = RangesRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[9]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +768,7 @@ func (x *RangesRequest) String() string {
 func (*RangesRequest) ProtoMessage() {}
 
 func (x *RangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[9]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +781,7 @@ func (x *RangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesRequest.ProtoReflect.Descriptor instead.
 func (*RangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{9}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RangesRequest) GetRanges() []*Range {
@@ -743,7 +806,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[10]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -755,7 +818,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[10]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -768,7 +831,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{10}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Result) GetCode() uint32 {
@@ -808,7 +871,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[11]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -820,7 +883,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[11]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -833,7 +896,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{11}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -855,7 +918,7 @@ type ComposeRequest struct {
 
 func (x *ComposeRequest) Reset() {
 	*x = ComposeRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[12]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +930,7 @@ func (x *ComposeRequest) String() string {
 func (*ComposeRequest) ProtoMessage() {}
 
 func (x *ComposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[12]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +943,7 @@ func (x *ComposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComposeRequest.ProtoReflect.Descriptor instead.
 func (*ComposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{12}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ComposeRequest) GetId() *WriteID {
@@ -923,7 +986,7 @@ type ReplicateRequest struct {
 
 func (x *ReplicateRequest) Reset() {
 	*x = ReplicateRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[13]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +998,7 @@ func (x *ReplicateRequest) String() string {
 func (*ReplicateRequest) ProtoMessage() {}
 
 func (x *ReplicateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[13]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1011,7 @@ func (x *ReplicateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicateRequest.ProtoReflect.Descriptor instead.
 func (*ReplicateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{13}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicateRequest) GetId() *WriteID {
@@ -982,7 +1045,7 @@ type CheckRequest struct {
 
 func (x *CheckRequest) Reset() {
 	*x = CheckRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[14]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1057,7 @@ func (x *CheckRequest) String() string {
 func (*CheckRequest) ProtoMessage() {}
 
 func (x *CheckRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[14]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1070,7 @@ func (x *CheckRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckRequest.ProtoReflect.Descriptor instead.
 func (*CheckRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{14}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CheckRequest) GetIds() []*WriteID {
@@ -1033,7 +1096,7 @@ type DeleteRequest struct {
 
 func (x *DeleteRequest) Reset() {
 	*x = DeleteRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1108,7 @@ func (x *DeleteRequest) String() string {
 func (*DeleteRequest) ProtoMessage() {}
 
 func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[15]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1121,7 @@ func (x *DeleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{15}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteRequest) GetIds() []*WriteID {
@@ -1081,7 +1144,7 @@ type ProbeRequest struct {
 
 func (x *ProbeRequest) Reset() {
 	*x = ProbeRequest{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[16]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1156,7 @@ func (x *ProbeRequest) String() string {
 func (*ProbeRequest) ProtoMessage() {}
 
 func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[16]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1169,7 @@ func (x *ProbeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeRequest.ProtoReflect.Descriptor instead.
 func (*ProbeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{16}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProbeRequest) GetId() *WriteID {
@@ -1139,7 +1202,7 @@ type ProbeResponse struct {
 
 func (x *ProbeResponse) Reset() {
 	*x = ProbeResponse{}
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[17]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1151,7 +1214,7 @@ func (x *ProbeResponse) String() string {
 func (*ProbeResponse) ProtoMessage() {}
 
 func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[17]
+	mi := &file_internal_blob_blobpb_wire_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1164,7 +1227,7 @@ func (x *ProbeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeResponse.ProtoReflect.Descriptor instead.
 func (*ProbeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{17}
+	return file_internal_blob_blobpb_wire_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbeResponse) GetPresence() Presence {
@@ -1178,12 +1241,15 @@ var File_internal_blob_blobpb_wire_proto protoreflect.FileDescriptor
 
 const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/blob/blobpb/wire.proto\x12\vmobula.blob\x1a\x1finternal/blob/blobpb/blob.proto\"w\n" +
+	"\x1finternal/blob/blobpb/wire.proto\x12\vmobula.blob\x1a\x1finternal/blob/blobpb/blob.proto\"\x9e\x01\n" +
 	"\tSmallCopy\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x14\n" +
-	"\x05label\x18\x0f \x01(\fR\x05label\"<\n" +
+	"\x05label\x18\x0f \x01(\fR\x05label\x12%\n" +
+	"\x0eis_provisional\x18\x04 \x01(\bR\risProvisional\"7\n" +
+	"\rAttestRequest\x12&\n" +
+	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\"<\n" +
 	"\n" +
 	"PutRequest\x12.\n" +
 	"\x06copies\x18\x01 \x03(\v2\x16.mobula.blob.SmallCopyR\x06copies\"\xcd\x01\n" +
@@ -1253,12 +1319,14 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x19\n" +
 	"\brelay_to\x18\x03 \x01(\aR\arelayTo\"B\n" +
 	"\rProbeResponse\x121\n" +
-	"\bpresence\x18\x01 \x01(\x0e2\x15.mobula.blob.PresenceR\bpresence*b\n" +
+	"\bpresence\x18\x01 \x01(\x0e2\x15.mobula.blob.PresenceR\bpresence*\x92\x01\n" +
 	"\bPresence\x12\x14\n" +
 	"\x10PRESENCE_UNKNOWN\x10\x00\x12\x14\n" +
 	"\x10PRESENCE_DURABLE\x10\x01\x12\x14\n" +
 	"\x10PRESENCE_REFUSED\x10\x02\x12\x14\n" +
-	"\x10PRESENCE_MISSING\x10\x03B5Z3github.com/mobula-store/mobula/internal/blob/blobpbb\x06proto3"
+	"\x10PRESENCE_MISSING\x10\x03\x12\x15\n" +
+	"\x11PRESENCE_ATTESTED\x10\x04\x12\x17\n" +
+	"\x13PRESENCE_UNATTESTED\x10\x05B5Z3github.com/mobula-store/mobula/internal/blob/blobpbb\x06proto3"
 
 var (
 	file_internal_blob_blobpb_wire_proto_rawDescOnce sync.Once
@@ -1273,52 +1341,54 @@ func file_internal_blob_blobpb_wire_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_blob_blobpb_wire_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_blob_blobpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_blob_blobpb_wire_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_blob_blobpb_wire_proto_goTypes = []any{
 	(Presence)(0),            // 0: mobula.blob.Presence
 	(*SmallCopy)(nil),        // 1: mobula.blob.SmallCopy
-	(*PutRequest)(nil),       // 2: mobula.blob.PutRequest
-	(*ChunkRequest)(nil),     // 3: mobula.blob.ChunkRequest
-	(*ChunkResponse)(nil),    // 4: mobula.blob.ChunkResponse
-	(*CommitRequest)(nil),    // 5: mobula.blob.CommitRequest
-	(*LeaseRequest)(nil),     // 6: mobula.blob.LeaseRequest
-	(*ReadRequest)(nil),      // 7: mobula.blob.ReadRequest
-	(*ReadResponse)(nil),     // 8: mobula.blob.ReadResponse
-	(*Range)(nil),            // 9: mobula.blob.Range
-	(*RangesRequest)(nil),    // 10: mobula.blob.RangesRequest
-	(*Result)(nil),           // 11: mobula.blob.Result
-	(*BatchResponse)(nil),    // 12: mobula.blob.BatchResponse
-	(*ComposeRequest)(nil),   // 13: mobula.blob.ComposeRequest
-	(*ReplicateRequest)(nil), // 14: mobula.blob.ReplicateRequest
-	(*CheckRequest)(nil),     // 15: mobula.blob.CheckRequest
-	(*DeleteRequest)(nil),    // 16: mobula.blob.DeleteRequest
-	(*ProbeRequest)(nil),     // 17: mobula.blob.ProbeRequest
-	(*ProbeResponse)(nil),    // 18: mobula.blob.ProbeResponse
-	(*WriteID)(nil),          // 19: mobula.blob.WriteID
-	(*Blob)(nil),             // 20: mobula.blob.Blob
+	(*AttestRequest)(nil),    // 2: mobula.blob.AttestRequest
+	(*PutRequest)(nil),       // 3: mobula.blob.PutRequest
+	(*ChunkRequest)(nil),     // 4: mobula.blob.ChunkRequest
+	(*ChunkResponse)(nil),    // 5: mobula.blob.ChunkResponse
+	(*CommitRequest)(nil),    // 6: mobula.blob.CommitRequest
+	(*LeaseRequest)(nil),     // 7: mobula.blob.LeaseRequest
+	(*ReadRequest)(nil),      // 8: mobula.blob.ReadRequest
+	(*ReadResponse)(nil),     // 9: mobula.blob.ReadResponse
+	(*Range)(nil),            // 10: mobula.blob.Range
+	(*RangesRequest)(nil),    // 11: mobula.blob.RangesRequest
+	(*Result)(nil),           // 12: mobula.blob.Result
+	(*BatchResponse)(nil),    // 13: mobula.blob.BatchResponse
+	(*ComposeRequest)(nil),   // 14: mobula.blob.ComposeRequest
+	(*ReplicateRequest)(nil), // 15: mobula.blob.ReplicateRequest
+	(*CheckRequest)(nil),     // 16: mobula.blob.CheckRequest
+	(*DeleteRequest)(nil),    // 17: mobula.blob.DeleteRequest
+	(*ProbeRequest)(nil),     // 18: mobula.blob.ProbeRequest
+	(*ProbeResponse)(nil),    // 19: mobula.blob.ProbeResponse
+	(*WriteID)(nil),          // 20: mobula.blob.WriteID
+	(*Blob)(nil),             // 21: mobula.blob.Blob
 }
 var file_internal_blob_blobpb_wire_proto_depIdxs = []int32{
-	19, // 0: mobula.blob.SmallCopy.id:type_name -> mobula.blob.WriteID
-	1,  // 1: mobula.blob.PutRequest.copies:type_name -> mobula.blob.SmallCopy
-	19, // 2: mobula.blob.CommitRequest.id:type_name -> mobula.blob.WriteID
-	19, // 3: mobula.blob.LeaseRequest.id:type_name -> mobula.blob.WriteID
-	19, // 4: mobula.blob.ReadRequest.id:type_name -> mobula.blob.WriteID
-	19, // 5: mobula.blob.Range.id:type_name -> mobula.blob.WriteID
-	9,  // 6: mobula.blob.RangesRequest.ranges:type_name -> mobula.blob.Range
-	11, // 7: mobula.blob.BatchResponse.results:type_name -> mobula.blob.Result
-	19, // 8: mobula.blob.ComposeRequest.id:type_name -> mobula.blob.WriteID
-	19, // 9: mobula.blob.ComposeRequest.sources:type_name -> mobula.blob.WriteID
-	19, // 10: mobula.blob.ReplicateRequest.id:type_name -> mobula.blob.WriteID
-	20, // 11: mobula.blob.ReplicateRequest.source:type_name -> mobula.blob.Blob
-	19, // 12: mobula.blob.CheckRequest.ids:type_name -> mobula.blob.WriteID
-	19, // 13: mobula.blob.DeleteRequest.ids:type_name -> mobula.blob.WriteID
-	19, // 14: mobula.blob.ProbeRequest.id:type_name -> mobula.blob.WriteID
-	0,  // 15: mobula.blob.ProbeResponse.presence:type_name -> mobula.blob.Presence
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 0: mobula.blob.SmallCopy.id:type_name -> mobula.blob.WriteID
+	20, // 1: mobula.blob.AttestRequest.ids:type_name -> mobula.blob.WriteID
+	1,  // 2: mobula.blob.PutRequest.copies:type_name -> mobula.blob.SmallCopy
+	20, // 3: mobula.blob.CommitRequest.id:type_name -> mobula.blob.WriteID
+	20, // 4: mobula.blob.LeaseRequest.id:type_name -> mobula.blob.WriteID
+	20, // 5: mobula.blob.ReadRequest.id:type_name -> mobula.blob.WriteID
+	20, // 6: mobula.blob.Range.id:type_name -> mobula.blob.WriteID
+	10, // 7: mobula.blob.RangesRequest.ranges:type_name -> mobula.blob.Range
+	12, // 8: mobula.blob.BatchResponse.results:type_name -> mobula.blob.Result
+	20, // 9: mobula.blob.ComposeRequest.id:type_name -> mobula.blob.WriteID
+	20, // 10: mobula.blob.ComposeRequest.sources:type_name -> mobula.blob.WriteID
+	20, // 11: mobula.blob.ReplicateRequest.id:type_name -> mobula.blob.WriteID
+	21, // 12: mobula.blob.ReplicateRequest.source:type_name -> mobula.blob.Blob
+	20, // 13: mobula.blob.CheckRequest.ids:type_name -> mobula.blob.WriteID
+	20, // 14: mobula.blob.DeleteRequest.ids:type_name -> mobula.blob.WriteID
+	20, // 15: mobula.blob.ProbeRequest.id:type_name -> mobula.blob.WriteID
+	0,  // 16: mobula.blob.ProbeResponse.presence:type_name -> mobula.blob.Presence
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_blob_blobpb_wire_proto_init() }
@@ -1333,7 +1403,7 @@ func file_internal_blob_blobpb_wire_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_blob_blobpb_wire_proto_rawDesc), len(file_internal_blob_blobpb_wire_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
