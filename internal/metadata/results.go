@@ -11,7 +11,6 @@ import (
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
-	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -75,8 +74,7 @@ func (c *Client) FenceJob(ctx context.Context, jobID string, epoch uint64) error
 func (c *Client) CommitResults(ctx context.Context, shardID uint32, bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch) (rejections []error, err error) {
 	for isMapFresh := false; ; isMapFresh = true {
 		mutation := &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: batch}}
-		work := credit.Work{Class: credit.Job, Cost: uint32(len(batch.Results))}
-		outcome, err := c.applyToShard(credit.WithWork(ctx, work), shardID, mutation, direct)
+		outcome, err := c.applyToShard(withBatchCost(ctx, batch), shardID, mutation, direct)
 		if err != nil {
 			return nil, err
 		}
