@@ -127,7 +127,6 @@ func (e *execution) writeChannel(channel *interpreter.Channel, data []byte) {
 	case interpreter.TaskStderr:
 		e.WriteStderr(data)
 	case interpreter.OpenFile:
-		count, _ := unix.Write(channel.Descriptor, data)
-		e.requireRerunIf(count != len(data))
+		e.writeFile(channel, data)
 	}
 }

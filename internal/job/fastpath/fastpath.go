@@ -41,6 +41,9 @@ type execution struct {
 	variables interpreter.Variables
 	// hasSequencedStages is set once a process has had to end before a later stage of its pipeline could start.
 	isInterpreted, hasSequencedStages bool
+	// openFiles and memoryFiles are those of the interpreter's redirections.
+	openFiles   []int
+	memoryFiles []memoryFile
 }
 
 // Result is that of a command which a fast path has run.

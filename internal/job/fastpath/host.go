@@ -48,8 +48,7 @@ var bashShebangs = []string{"#!/bin/bash\n", "#!/usr/bin/bash\n", "#!/usr/bin/en
 // interpreterHost implements interpreter.Host.
 type interpreterHost struct {
 	*execution
-	openFiles []int
-	err       error
+	err error
 }
 
 // interpretCommand runs the command without bash. Unless that succeeds, bash runs it again and decides.
@@ -61,9 +60,7 @@ func (e *execution) interpretCommand(standard interpreter.Channels) error {
 		e.RequireRerun()
 		plan.interpretation.backOff()
 	}
-	for _, descriptor := range host.openFiles {
-		unix.Close(descriptor)
-	}
+	e.closeFiles()
 	return host.err
 }
 
@@ -173,6 +170,10 @@ func (g *Engine) isValidBash(text string) bool {
 }
 
 func (h *interpreterHost) OpenFile(path string, flags int) (*interpreter.Channel, bool) {
+	if channel := h.openMemoryFile(path, flags); channel != nil {
+		return channel, true
+	}
+	h.moveFilesToDisk()
 	// Without O_NONBLOCK, a FIFO would block the runner.
 	descriptor, err := h.OpenTaskFile(path, flags|unix.O_NONBLOCK)
 	if err != nil {
@@ -185,11 +186,16 @@ func (h *interpreterHost) OpenFile(path string, flags int) (*interpreter.Channel
 }
 
 func (h *interpreterHost) CloseFile(channel *interpreter.Channel) {
+	if channel.Descriptor == noDescriptor {
+		h.closeMemoryFile(channel)
+		return
+	}
 	unix.Close(channel.Descriptor)
 	h.openFiles = slices.DeleteFunc(h.openFiles, func(descriptor int) bool { return descriptor == channel.Descriptor })
 }
 
 func (h *interpreterHost) StatFile(path string) (fs.FileInfo, bool) {
+	h.moveFilesToDisk()
 	descriptor, err := h.OpenTaskFile(path, unix.O_PATH)
 	if err != nil {
 		return nil, errors.Is(err, unix.ENOENT) && h.canContinue()

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"mvdan.cc/sh/v3/syntax"
+
 	"github.com/mobula-store/mobula/internal/job/fastpath/persistent"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 
@@ -36,6 +38,8 @@ type planner struct {
 // plan is what does not change between the tasks of one command.
 type plan struct {
 	command *shell.Command
+	// finalOffset is that of the first stage of the command's last statement, or -1.
+	finalOffset int
 	// executables is filled by program name as tasks need them. A nil one needs bash.
 	executables map[string]*executable
 	histories   map[stageKey]*stageHistory
@@ -82,6 +86,10 @@ type stage struct {
 	// filter is nil unless the runner may compute the stage. operand is then the argument that names the task's input, if there is one.
 	filter  filter.Filter
 	operand string
+	// constantOutput, unless nil, is all that the program prints. It reads nothing, and succeeds.
+	constantOutput []byte
+	// isFinal is set if nothing of the command runs after the stage's pipeline.
+	isFinal bool
 	// history is nil for a program that is not known.
 	history *stageHistory
 }
@@ -107,8 +115,20 @@ func (p *planner) setCommand(text string) error {
 		clear(p.plans)
 	}
 	p.current = &plan{command: command, executables: map[string]*executable{}, histories: map[stageKey]*stageHistory{}, scripts: map[scriptKey]*shell.Script{}}
-	p.plans[text] = p.current
+	p.current.finalOffset, p.plans[text] = findFinalOffset(command.GetScript()), p.current
 	return nil
+}
+
+// findFinalOffset returns -1 unless the last statement starts with a call, and has no operator but pipes.
+func findFinalOffset(script *shell.Script) int {
+	if script == nil || len(script.File.Stmts) == 0 {
+		return -1
+	}
+	stages, _ := shell.FlattenPipeline(script.File.Stmts[len(script.File.Stmts)-1])
+	if _, isCall := stages[0].Cmd.(*syntax.CallExpr); !isCall {
+		return -1
+	}
+	return int(stages[0].Pos().Offset())
 }
 
 // planStages returns nil if pipeline is, or if one of its programs needs bash.
@@ -142,7 +162,11 @@ func (p *planner) planStages(pipeline []interpreter.Stage, inputFile string) (st
 		}
 		if filterName != "" && !p.changesFilters && !slices.ContainsFunc(expanded.Assignments, changesFilters) {
 			planned.filter, planned.operand = history.getFilter(filterName, planned.program.Arguments[1:], inputFile)
+			if filterName == "basename" {
+				planned.constantOutput = filter.ComputeBasename(planned.program.Arguments[1:])
+			}
 		}
+		planned.isFinal = expanded.Script == p.current.command.GetScript() && expanded.Offset == p.current.finalOffset
 		// Bash adds two variables.
 		planned.assignments = slices.Concat([]string{"SHLVL=1"}, expanded.Assignments, []string{"_=" + found.path})
 		planned.substitutions = expanded.Substitutions

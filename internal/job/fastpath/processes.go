@@ -13,6 +13,9 @@ func (e *execution) allowsPersistence(stage stage) bool {
 
 // runProcesses runs adjacent stages together. input and output stand for the stages before and after them.
 func (e *execution) runProcesses(stages []stage, input, output *interpreter.Channel) error {
+	if e.moveFilesToDisk(); e.NeedsRerun() {
+		return nil
+	}
 	if err := e.PrepareProcesses(); err != nil {
 		return err
 	}

@@ -63,6 +63,11 @@ func (e *execution) runStages(stages []stage, isStrict bool) (err error) {
 
 // runFilter reports whether it has computed the stage. input and output stand for the stages before and after it.
 func (e *execution) runFilter(stage stage, input, output *interpreter.Channel) bool {
+	if stage.constantOutput != nil && e.AllowsRerun() {
+		e.writeChannel(stage.channels.Resolve(input, output)[1], stage.constantOutput)
+		e.exits = append(e.exits, sandbox.Exit{Stage: stage.Stage})
+		return true
+	}
 	if stage.filter == nil || !e.AllowsRerun() {
 		return false
 	}
@@ -84,7 +89,8 @@ func (e *execution) runFilter(stage stage, input, output *interpreter.Channel) b
 		e.decodedInput, e.hasDecodedInput = call.Decoded, false
 	}
 	// The command's next reader starts where the program would have left the file's offset.
-	if output.Data = call.Output[:0]; !ok || (call.UnreadSize > 0 || call.MaySeek) && source == channels[0] && source.Kind == interpreter.InputFile && e.isInterpreted {
+	hasNextReader := source == channels[0] && source.Kind == interpreter.InputFile && e.isInterpreted && !stage.isFinal
+	if output.Data = call.Output[:0]; !ok || (call.UnreadSize > 0 || call.MaySeek) && hasNextReader {
 		return false
 	}
 	source.Offset, source.HasUnknownOffset = len(source.Data)-call.UnreadSize, call.UnreadSize > 0

@@ -10,7 +10,7 @@ import (
 )
 
 // A request and its reply cost the node and the runner a wake-up each, which is as much as a short task's own work. A batch shares them.
-// It yields only plain successes: a task that fails, runs long or leaves output files is void, and runs again alone. See journal/task-batches.md.
+// It yields only plain successes: a task that fails, runs long or leaves large files is void, and runs again alone. See journal/task-batches.md.
 
 const (
 	// MaxBatchBytes is the size of inputs that one socket buffer takes under the kernel's default limit.
@@ -82,6 +82,9 @@ func (r *Runner) runBatch(requests []*sandboxpb.Request) (*sandboxpb.Reply, erro
 		}
 		reply.Stdout, reply.Stderr = bytes.Clone(reply.Stdout), bytes.Clone(reply.Stderr)
 		batch.Batch, outputSize = append(batch.Batch, reply), outputSize+len(reply.Stdout)
+		for _, file := range reply.Files {
+			outputSize += len(file.Name) + len(file.Data)
+		}
 		if outputSize > MaxBatchBytes || time.Since(start) > maxBatchDuration {
 			break
 		}

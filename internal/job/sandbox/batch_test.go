@@ -46,7 +46,7 @@ func TestBatchGivesEachTaskItsOwnResult(t *testing.T) {
 func TestBatchDeclinesAllButPlainSuccesses(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
-	for _, action := range []string{"exit 3", `echo >"$MOBULA_OUTPUT_DIR/file"`, "sleep 1000", "head -c 3000000 /dev/zero"} {
+	for _, action := range []string{"exit 3", `seq 100000 >"$MOBULA_OUTPUT_DIR/file"`, "sleep 1000", "head -c 3000000 /dev/zero"} {
 		require.Empty(t, s.runBatch("sh", action, "echo later"), action)
 		s.requireOutput(`ls -A . "$MOBULA_OUTPUT_DIR" | wc -l`, "3\n")
 	}

@@ -63,10 +63,12 @@ type Execution struct {
 	hasNewProcesses bool
 	// isProvisional is set if the execution may become void, as with a resident. isSequential implies it: see SetSequential.
 	isProvisional, isSequential bool
-	// isBatched makes the execution provisional. If it is void, fails or leaves output files, run returns no reply.
+	// isBatched makes the execution provisional. If it is void, fails or leaves large files, run returns no reply.
 	isBatched bool
 	// hasWrittenFiles is set once OpenTaskFile has opened a file for writing.
 	hasWrittenFiles bool
+	// outputFiles are the named files that travel in the reply.
+	outputFiles []*sandboxpb.File
 	// hasOpenPipes is set once the task has needed stdoutPipe and stderrPipe.
 	hasOpenPipes bool
 	// needsRerun voids a provisional execution. The rerun takes no fast path.
@@ -187,6 +189,12 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 	if e.limitFailure != nil {
 		failure, e.needsRerun = e.limitFailure, false
 	}
+	if left.hasOutputFiles && failure == nil && e.keepsOutputs() {
+		isTaken, err := e.takeSmallOutputs()
+		if left.hasOutputFiles = !isTaken; err != nil {
+			return nil, fmt.Errorf("remove the task's output files: %w", err)
+		}
+	}
 	if e.needsRerun || e.isBatched && (failure != nil || left.hasOutputFiles) {
 		if left.hasOutputFiles {
 			if err := runPrivileged(e.workspace.output.clean); err != nil {
@@ -211,6 +219,8 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 	reply.HasOutputFiles, reply.LeftWorkFiles = left.hasOutputFiles, left.hasWorkFiles
 	if failure != nil {
 		failure.Stderr, reply.Stderr = reply.Stderr, nil
+	} else {
+		reply.Files = e.outputFiles
 	}
 	return reply, nil
 }

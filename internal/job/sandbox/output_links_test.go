@@ -15,13 +15,20 @@ func (s testSandbox) collectFiles(task Task) (map[string]string, *api.TaskError)
 	var report Report
 	task.Report, task.FileDirectory = &report, s.fixture.directory
 	_, failure := s.runTask(task)
+	return s.readFiles(report), failure
+}
+
+func (s testSandbox) readFiles(report Report) map[string]string {
 	contents := map[string]string{}
 	for _, file := range report.Files {
-		data, err := os.ReadFile(file.Path)
-		require.NoError(s, err)
-		contents[file.Name] = string(data)
+		if file.Path != "" {
+			var err error
+			file.Data, err = os.ReadFile(file.Path)
+			require.NoError(s, err)
+		}
+		contents[file.Name] = string(file.Data)
 	}
-	return contents, failure
+	return contents
 }
 
 func TestOutputLinkIsStoredAsItsTarget(t *testing.T) {

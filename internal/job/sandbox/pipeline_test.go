@@ -73,13 +73,7 @@ func TestOutputFilesAreCollected(t *testing.T) {
 	s := f.newSandbox(Spec{Init: "touch $MOBULA_OUTPUT_DIR/from-init", Limits: Limits{DiskBytes: 4 << 20}})
 	runTask := func(command string) (report Report, contents map[string]string, failure *api.TaskError) {
 		_, failure = s.runTask(Task{Command: command, Report: &report, FileDirectory: f.directory})
-		contents = map[string]string{}
-		for _, file := range report.Files {
-			data, err := os.ReadFile(file.Path)
-			require.NoError(t, err)
-			contents[file.Name] = string(data)
-		}
-		return report, contents, failure
+		return report, s.readFiles(report), failure
 	}
 	report, contents, failure := runTask(`cd "$MOBULA_OUTPUT_DIR"; mkdir -p a/b empty; echo 1 >a/b/c; ln a/b/c d; : >.e; chmod 0 d a/b a .`)
 	require.Nil(t, failure)

@@ -47,6 +47,7 @@ type program struct {
 const coreutilsMarker = "GNU coreutils"
 
 var programs = map[string]program{
+	"basename":  {coreutilsMarker, "", "", func(optionValues, []string) Filter { return nil }}, // See ComputeBasename.
 	"cat":       {coreutilsMarker, "", "", compileCat},
 	"cut":       {coreutilsMarker, "s", "bcdf", compileCut},
 	"grep":      {"bug-grep@gnu.org", "EFcoqv", "e", compileGrep},
