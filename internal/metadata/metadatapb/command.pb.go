@@ -2074,10 +2074,12 @@ func (x *FileBatch) GetWriters() []*WriterReport {
 
 // WriterReport is what a Command of a writer would report to one shard.
 type WriterReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writer        uint64                 `protobuf:"fixed64,1,opt,name=writer,proto3" json:"writer,omitempty"`
-	Node          uint32                 `protobuf:"fixed32,2,opt,name=node,proto3" json:"node,omitempty"`
-	Progress      *Progress              `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Writer   uint64                 `protobuf:"fixed64,1,opt,name=writer,proto3" json:"writer,omitempty"`
+	Node     uint32                 `protobuf:"fixed32,2,opt,name=node,proto3" json:"node,omitempty"`
+	Progress *Progress              `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	// A client has one writer ID in several shards.
+	Shard         uint32 `protobuf:"varint,4,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2131,6 +2133,13 @@ func (x *WriterReport) GetProgress() *Progress {
 		return x.Progress
 	}
 	return nil
+}
+
+func (x *WriterReport) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
 }
 
 // UnlinkedFiles are the files of a task that have copies and open tickets, but no staged object yet.
@@ -3615,11 +3624,12 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0emin_copy_count\x18\b \x01(\rR\fminCopyCount\x124\n" +
 	"\x16deletes_staged_objects\x18\t \x01(\bR\x14deletesStagedObjects\x127\n" +
 	"\awriters\x18\n" +
-	" \x03(\v2\x1d.mobula.metadata.WriterReportR\awriters\"q\n" +
+	" \x03(\v2\x1d.mobula.metadata.WriterReportR\awriters\"\x87\x01\n" +
 	"\fWriterReport\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x125\n" +
-	"\bprogress\x18\x03 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\"{\n" +
+	"\bprogress\x18\x03 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x14\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\"{\n" +
 	"\rUnlinkedFiles\x121\n" +
 	"\x05files\x18\x01 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x127\n" +
 	"\awriters\x18\x02 \x03(\v2\x1d.mobula.metadata.WriterReportR\awriters\"\xe8\x02\n" +
