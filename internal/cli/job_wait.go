@@ -95,6 +95,9 @@ func reportOutcome(in *invocation, status *api.JobStatus) error {
 	if status.State == api.JobSucceeded {
 		return nil
 	}
+	if len(status.After) > 0 && status.InputCount == 0 {
+		return &exitError{status: exitJobFailed, err: fmt.Errorf("job %s %s: %s", status.ID, status.State, status.Error)}
+	}
 	summary := failureSummary{}
 	if err := in.client.ScanJobResults(in.ctx, status.ID, true, summary.add); err != nil {
 		fmt.Fprintln(in.stderr, "mobula: the failure summary is incomplete:", escapeText(err.Error()))

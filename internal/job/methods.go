@@ -12,6 +12,8 @@ var (
 	// NotifyMethod passes a running job's record to a scheduler, which claims the job if it has no live
 	// scheduler. The call returns once a claim has been committed.
 	NotifyMethod = rpc.NewMethod[jobpb.Record, rpc.Empty]("job.Notify", rpc.Control)
+	// NotifyQueueMethod passes the record of a job that has been queued, or has ended in the queue.
+	NotifyQueueMethod = rpc.NewMethod[jobpb.Record, rpc.Empty]("job.NotifyQueue", rpc.Control)
 	// StatusMethod returns the record with current progress when the job ends, or after the request's wait.
 	StatusMethod = rpc.NewMethod[jobpb.StatusRequest, jobpb.Record]("job.Status", rpc.Control)
 )

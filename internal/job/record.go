@@ -22,7 +22,9 @@ func IsRetained(record *jobpb.Record) bool {
 }
 
 // HasEnded reports whether the job is in one of the three final states.
-func HasEnded(record *jobpb.Record) bool { return record.State > jobpb.State_STATE_RUNNING }
+func HasEnded(record *jobpb.Record) bool {
+	return record.State > jobpb.State_STATE_RUNNING && record.State != jobpb.State_STATE_QUEUED
+}
 
 func DecodeRecord(stored *metadatapb.Job) (*jobpb.Record, error) {
 	record := &jobpb.Record{}

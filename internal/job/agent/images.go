@@ -13,19 +13,15 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/imagefile"
-	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/image"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
-	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -203,30 +199,12 @@ func (a *Agent) newImageSource(key treeKey, locate archiveLocator) image.Source 
 	return image.Source{Digest: key.digest, IsTemporary: key.isTemporary, Fetch: fetch}
 }
 
-// hiddenObject is the current object at a key that is written once.
-type hiddenObject struct {
-	objects *object.Service
-	bucket  *clusterpb.Bucket
-	key     string
-}
-
-func (o hiddenObject) String() string { return "hidden object " + o.key }
-
-// locateArchive is an archiveLocator.
-func (o hiddenObject) locateArchive(ctx context.Context) (*metadatapb.Object, shuffle.Source, error) {
-	ctx, cancel := context.WithTimeout(ctx, job.RequestTimeout)
-	defer cancel()
-	stored, err := o.objects.GetObject(ctx, o.bucket, o.key)
-	if errors.Is(err, metadata.ErrNoSuchKey) {
-		err = fmt.Errorf("%w: %s has been deleted", shuffle.ErrUnavailable, o)
+func (a *Agent) newHiddenArchiveLocator(bucket *clusterpb.Bucket, key string) archiveLocator {
+	return func(ctx context.Context) (*metadatapb.Object, shuffle.Source, error) {
+		source := shuffle.HiddenObject{Bucket: bucket, Key: key}
+		stored, err := source.GetRecord(ctx, a.config.Objects)
+		return stored, source, err
 	}
-	return stored, o, err
-}
-
-// LocateBlob implements shuffle.Source. The image's digest reveals the bytes of another object.
-func (o hiddenObject) LocateBlob(ctx context.Context, _ *object.Service) (*blobpb.Blob, error) {
-	stored, _, err := o.locateArchive(ctx)
-	return stored.GetBlob(), err
 }
 
 // runPrefetch keeps the default image unpacked.
@@ -246,8 +224,8 @@ func (a *Agent) runPrefetch() {
 		var ctx context.Context
 		var err error
 		ctx, release = context.WithCancel(a.ctx) //nolint:govet // The next iteration or the agent's end calls it.
-		stored := hiddenObject{a.config.Objects, cluster.NewImageBucket(reference.BucketId), reference.Key}
-		if lease, err = a.images.Acquire(ctx, a.newImageSource(treeKey{digest: reference.Digest}, stored.locateArchive)); err == nil {
+		locate := a.newHiddenArchiveLocator(cluster.NewImageBucket(reference.BucketId), reference.Key)
+		if lease, err = a.images.Acquire(ctx, a.newImageSource(treeKey{digest: reference.Digest}, locate)); err == nil {
 			digest, interval = reference.Digest, prefetchInterval
 		} else if interval = min(2*interval, maxPrefetchInterval); a.ctx.Err() == nil {
 			a.config.Logger.Warn("cannot fetch the default image", "image", reference.Name, "error", err)

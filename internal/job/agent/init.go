@@ -93,8 +93,8 @@ func (a *Agent) getInitDirectory(j *jobState) (string, error) {
 		return "", rpc.Errorf(rpc.NotReady, "the node does not know the result of the init command of job %s", j.plan.Id)
 	}
 	location := publish.GetInitLocation(j.plan, result.Archive)
-	stored := hiddenObject{a.config.Objects, location.Bucket, location.Key}
-	lease, err := a.acquireTree(j, treeKey{digest: result.Digest, isTemporary: true}, stored.locateArchive)
+	locate := a.newHiddenArchiveLocator(location.Bucket, location.Key)
+	lease, err := a.acquireTree(j, treeKey{digest: result.Digest, isTemporary: true}, locate)
 	if err != nil {
 		return "", fmt.Errorf("files of the init command: %w", err)
 	}

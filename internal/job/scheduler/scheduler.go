@@ -71,6 +71,8 @@ func (i interruption) getAbortReason(id string) string {
 // Scheduler runs the jobs that it has claimed.
 type Scheduler struct {
 	objects *object.Service
+	jobs    *service.Service
+	queue   *jobQueue
 	logger  *slog.Logger
 	self    rpc.NodeID
 	ctx     context.Context
@@ -99,9 +101,11 @@ func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
 	transport := objects.Member.GetTransport()
 	s := &Scheduler{objects: objects, logger: logger, self: transport.Self().ID, runners: map[string]*runner{}, interruptions: map[string]interruption{}, memory: newMemoryBudget()}
 	s.quotas = &taskQuotas{self: s.self, claims: map[uint64]map[string]taskClaim{}}
+	s.jobs, s.queue = service.NewService(objects, logger), newJobQueue()
 	s.scanRequests = wait.NewQueue[struct{}]()
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	job.NotifyMethod.Handle(transport, s.handleNotify)
+	job.NotifyQueueMethod.Handle(transport, s.handleNotifyQueue)
 	job.StatusMethod.Handle(transport, s.handleStatus)
 	s.group.Go(s.runScans)
 	s.group.Go(s.pollSpace)
@@ -152,6 +156,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 		s.quotas.removeJob(claim.Plan)
 		s.recordInterruption(id, context.Cause(r.ctx), time.Since(start))
 		if err == nil {
+			s.advanceJobs(s.queue.listSuccessors(id)...)
 			wait.Pause(s.ctx, cleanupDelay)
 			err = service.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
 		}
@@ -292,11 +297,13 @@ func (s *Scheduler) connectAgents() {
 func (s *Scheduler) scanJobs() error {
 	ctx, cancel := context.WithTimeout(s.ctx, scanTimeout)
 	defer cancel()
+	s.queue.beginScan()
 	records, err := job.ListRecords(ctx, s.objects.Metadata, 0, true)
 	if err != nil {
 		return err
 	}
 	s.quotas.recordJobs(records)
+	s.scanQueue(records)
 	s.submissionAges.beginScan()
 	var cleanups []*jobpb.Record
 	isReferenced := map[string]bool{}
@@ -313,6 +320,7 @@ func (s *Scheduler) scanJobs() error {
 			if isChosen || rpc.NodeID(record.Scheduler) == s.self {
 				s.ensureRunner(record)
 			}
+		case record.State == jobpb.State_STATE_QUEUED:
 		case record.State == jobpb.State_STATE_SUBMITTING && s.submissionAges.recordSighting(record.Plan.Id, time.Now()) < service.AbandonTimeout:
 		case isChosen:
 			cleanups = append(cleanups, record)
@@ -329,27 +337,25 @@ func (s *Scheduler) scanJobs() error {
 		group.Go(func() error {
 			return service.ReleaseAbandonedSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
 				return !isReferenced[snapshotID] && s.snapshotAges.recordSighting(snapshotID, time.Now()) >= service.AbandonTimeout &&
-					job.ChooseScheduler(s.objects.Member, snapshotID, "") == s.self
+					s.isChosenFor(snapshotID)
 			})
 		})
 	}
 	group.Go(func() error {
 		return service.EvictIntermediates(ctx, s.objects, func(userID uint64) bool {
-			return job.ChooseScheduler(s.objects.Member, strconv.FormatUint(userID, 10), "") == s.self
+			return s.isChosenFor(strconv.FormatUint(userID, 10))
 		})
 	})
-	if job.ChooseScheduler(s.objects.Member, "space", "") == s.self {
+	if s.isChosenFor("space") {
 		group.Go(func() error { return service.ReclaimSpace(ctx, s.objects) })
 	}
-	if job.ChooseScheduler(s.objects.Member, "reservations", "") == s.self {
+	if s.isChosenFor("reservations") {
 		group.Go(func() error { return releaseAbandonedReservations(ctx, s.objects.Metadata) })
 	}
 	if time.Since(s.lastSweep) > sweepInterval {
 		s.lastSweep = time.Now()
 		group.Go(func() error {
-			return service.SweepIntermediates(ctx, s.objects.Metadata, time.Now(), func(jobID string) bool {
-				return job.ChooseScheduler(s.objects.Member, jobID, "") == s.self
-			})
+			return service.SweepIntermediates(ctx, s.objects.Metadata, time.Now(), s.isChosenFor)
 		})
 	}
 	return group.Wait()

@@ -28,7 +28,7 @@ func needsPins(record *jobpb.Record, now time.Time) bool {
 	case jobpb.State_STATE_SUBMITTING, jobpb.State_STATE_RUNNING:
 		return true
 	case jobpb.State_STATE_FAILED, jobpb.State_STATE_CANCELLED:
-		return !record.Removed && now.Sub(time.UnixMilli(record.EndedUnixMs)) < pinRetention
+		return !record.Removed && hasStarted(record) && now.Sub(time.UnixMilli(record.EndedUnixMs)) < pinRetention
 	default:
 		return false
 	}
@@ -51,7 +51,7 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 			return err
 		}
 	}
-	if record.State == jobpb.State_STATE_SUBMITTING || record.State == jobpb.State_STATE_RUNNING {
+	if !job.HasEnded(record) && record.State != jobpb.State_STATE_REJECTED {
 		return nil
 	}
 	// A failed job keeps its intermediate outputs for a retry.
@@ -149,6 +149,8 @@ func ReleaseAbandonedSnapshots(ctx context.Context, records *metadata.Client, no
 			maps.Copy(rejections, record.GetRejectedAttempts())
 			record = &jobpb.Record{Revision: record.GetRevision(), Plan: &jobpb.Plan{Id: jobID}, State: jobpb.State_STATE_REJECTED, RejectedAttempts: rejections, CleanedUp: true}
 			err = job.PutRecord(ctx, records, record)
+		} else if err == nil && record.State == jobpb.State_STATE_QUEUED {
+			err = job.PutRecord(ctx, records, record) // The new revision fences a slow start.
 		}
 		if err == nil && record.Plan.SnapshotId != snapshot.ID {
 			err = records.ReleaseSnapshot(ctx, snapshot.ID)

@@ -26,9 +26,9 @@ func findJobInState(ctx context.Context, ids []string, loadRecord recordLoader, 
 	return nil, nil
 }
 
-// findReusingJob returns one of owner.ReusingJobIds that has started, or nil.
+// findReusingJob returns one of owner.ReusingJobIds that has started or is about to, or nil.
 func findReusingJob(ctx context.Context, owner *jobpb.Record, loadRecord recordLoader) (*jobpb.Record, error) {
-	return findJobInState(ctx, owner.ReusingJobIds, loadRecord,
+	return findJobInState(ctx, owner.ReusingJobIds, loadRecord, jobpb.State_STATE_QUEUED,
 		jobpb.State_STATE_RUNNING, jobpb.State_STATE_SUCCEEDED, jobpb.State_STATE_FAILED, jobpb.State_STATE_CANCELLED)
 }
 

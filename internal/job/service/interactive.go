@@ -82,6 +82,9 @@ func (s *Service) inheritJobSettings(ctx context.Context, user *clusterpb.User, 
 	if err != nil {
 		return nil, err
 	}
+	if !hasStarted(record) {
+		return nil, newNotStartedError(id)
+	}
 	plan := record.Plan
 	spec.Init = cmp.Or(spec.Init, plan.Init)
 	spec.Limits = jobplan.OverrideLimits(jobplan.FormatLimits(jobplan.GetPhaseLimits(plan, 0, 0)), spec.Limits)

@@ -36,6 +36,9 @@ func keepsMapOutputs(record *jobpb.Record, now time.Time) bool {
 // the staged files of attempts that did not count, which are left to SweepIntermediates.
 func deleteIntermediates(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) (err error) {
 	plan := record.Plan
+	if !hasStarted(record) {
+		return records.DeletePrefix(ctx, plan.IntermediateBucket.Id, jobplan.GetIntermediateRoot(plan))
+	}
 	if archive := record.Init.GetArchive(); archive != nil {
 		location := publish.GetInitLocation(plan, archive)
 		if err := records.DeletePrefix(ctx, location.Bucket.Id, location.Key); err != nil {

@@ -1,6 +1,7 @@
 package service
 
-// The parts of a specification that say how a job runs, and not what it computes: its name and its limits.
+// The parts of a specification that say how a job runs, and not what it computes: its name, its limits and
+// its predecessors.
 
 import (
 	"cmp"
@@ -26,7 +27,10 @@ func (p *parsedSpec) parseControls(spec *api.JobSpec) error {
 	if err := validateName(spec.Name); err != nil {
 		return err
 	}
-	p.plan.Name = spec.Name
+	if len(spec.After) > maxPredecessorCount {
+		return rpc.Errorf(rpc.Invalid, "the job is after %d others and the limit is %d", len(spec.After), maxPredecessorCount)
+	}
+	p.plan.Name, p.plan.AfterIds = spec.Name, spec.After
 	hasSettings := func(phase api.Phase) bool { return phase.Limits != api.Limits{} || phase.Image != "" }
 	if slices.ContainsFunc(spec.Phases, hasSettings) {
 		for index, phase := range spec.Phases {
@@ -113,6 +117,7 @@ func (s *Service) checkLimits(plan *jobpb.Plan) error {
 // describeControls adds to status what parseControls and resolveImages have put in plan.
 func describeControls(plan *jobpb.Plan, status *api.JobStatus) {
 	status.Name, status.MaxTasks, status.MaxMemoryBytes = plan.Name, int(plan.MaxTaskCount), int64(plan.MaxMemoryBytes)
+	status.After = plan.AfterIds
 	for index, settings := range plan.PhaseSettings {
 		if status.Phases[index].Limits = jobplan.FormatLimits(settings.Limits); settings.Image != nil {
 			status.Phases[index].Image = imagestore.FormatReference(settings.Image)

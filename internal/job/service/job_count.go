@@ -26,7 +26,7 @@ func (s *Service) checkJobCount(ctx context.Context, ownerID uint64) error {
 	records, err := job.ListRecords(ctx, s.objects.Metadata, 0, true)
 	var totalCount, userCount int
 	for _, record := range records {
-		if record.State == jobpb.State_STATE_RUNNING {
+		if record.State == jobpb.State_STATE_RUNNING || record.State == jobpb.State_STATE_QUEUED {
 			if totalCount++; record.Plan.OwnerId == ownerID {
 				userCount++
 			}

@@ -25,7 +25,7 @@ import (
 // a running job it visits the results that have been committed.
 func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id string, failedOnly bool, visit func(*api.TaskResult) error) error {
 	record, err := s.getVisibleRecord(ctx, user, id)
-	if err != nil {
+	if err != nil || !hasStarted(record) {
 		return err
 	}
 	for stage := range uint32(len(record.Plan.Stages)) {
@@ -153,7 +153,9 @@ func (s *Service) WriteOutputs(
 	case offset < 0:
 		return rpc.Errorf(rpc.Invalid, "offset %d is negative", offset)
 	case !job.HasEnded(record):
-		return rpc.Errorf(rpc.Conflict, "job %s is still running", id)
+		return rpc.Errorf(rpc.Conflict, "job %s is still %s", id, stateNames[record.State])
+	case !hasStarted(record):
+		return nil
 	}
 	plan := record.Plan
 	if err := setJoinMode(plan, join); err != nil {

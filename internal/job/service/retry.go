@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -75,7 +76,11 @@ func (s *Service) planRetry(ctx context.Context, user *clusterpb.User, previous 
 	if previous.State != jobpb.State_STATE_FAILED && previous.State != jobpb.State_STATE_CANCELLED {
 		return nil, rpc.Errorf(rpc.Conflict, "job %s is %s; only a failed or cancelled job can be retried", previous.Plan.Id, stateNames[previous.State])
 	}
+	if !hasStarted(previous) {
+		return nil, fmt.Errorf("%w; submit it again", newNotStartedError(previous.Plan.Id))
+	}
 	plan = proto.CloneOf(previous.Plan)
+	plan.AfterIds = nil
 	plan.AllowPartial, plan.StagingBucket = plan.AllowPartial || request.AllowPartial, jobplan.SharedBucket
 	plan.AllowDamagedInputs = plan.AllowDamagedInputs || request.AllowDamagedInputs
 	if plan.Id, err = computeJobID(user, request.Token); err != nil {

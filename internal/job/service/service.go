@@ -53,10 +53,16 @@ func (s *Service) CancelJob(ctx context.Context, user *clusterpb.User, id string
 	record, err := s.updateVisibleRecord(ctx, user, id, func(record *jobpb.Record) error {
 		isRepeated = record.CancelRequested && !job.HasEnded(record)
 		record.CancelRequested = record.CancelRequested || !job.HasEnded(record)
+		if isRepeated = isRepeated || !hasStarted(record); record.State == jobpb.State_STATE_QUEUED {
+			markEndedInQueue(record, jobpb.State_STATE_CANCELLED, "the job was cancelled before it started")
+		}
 		return nil
 	})
 	if err == nil && isRepeated {
 		err = s.objects.Metadata.ConfirmJob(ctx, id)
+	}
+	if err == nil && !hasStarted(record) {
+		s.notifyQueues(ctx, record)
 	}
 	if err == nil && !job.HasEnded(record) {
 		// The request is durable, so neither a lost notification nor a timeout of the wait is an error.
@@ -72,7 +78,7 @@ func (s *Service) RemoveJob(ctx context.Context, user *clusterpb.User, id string
 	defer cancel()
 	record, err := s.updateVisibleRecord(ctx, user, id, func(record *jobpb.Record) error {
 		if !job.HasEnded(record) {
-			return rpc.Errorf(rpc.Conflict, "job %s is still running; cancel it first", id)
+			return rpc.Errorf(rpc.Conflict, "job %s is still %s; cancel it first", id, stateNames[record.State])
 		}
 		record.Removed, record.CleanedUp = true, false
 		return nil

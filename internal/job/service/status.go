@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -27,6 +28,7 @@ const (
 )
 
 var stateNames = map[jobpb.State]api.JobState{
+	jobpb.State_STATE_QUEUED:    api.JobQueued,
 	jobpb.State_STATE_RUNNING:   api.JobRunning,
 	jobpb.State_STATE_SUCCEEDED: api.JobSucceeded,
 	jobpb.State_STATE_FAILED:    api.JobFailed,
@@ -48,8 +50,15 @@ func (s *Service) GetStatus(ctx context.Context, user *clusterpb.User, id string
 		if record.Removed {
 			continue
 		}
-		if job.HasEnded(record) {
+		isQueued := record.State == jobpb.State_STATE_QUEUED
+		if job.HasEnded(record) || isQueued && !time.Now().Before(deadline) {
 			return s.formatStatus(record), nil
+		}
+		if isQueued {
+			if err := backoff.Wait(ctx); err != nil {
+				return nil, err
+			}
+			continue
 		}
 		current, err := s.queryScheduler(ctx, record, max(0, time.Until(deadline)))
 		if err == nil && !job.HasEnded(current) {
@@ -145,7 +154,9 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 		status.Publish = jobplan.Location{Bucket: plan.PublishBucket.Name, Key: plan.PublishPrefix}.String()
 	}
 	status.InputCountIsLowerBound = progress.GetIsInputCountPartial()
-	describeControls(plan, status)
+	if describeControls(plan, status); record.State == jobpb.State_STATE_QUEUED {
+		status.Waiting = "the job starts after " + strings.Join(plan.AfterIds, ", ")
+	}
 	status.CPUSeconds = convertCPUTime(progress.GetCpuUs())
 	status.Inputs, status.OmittedInputCount = plan.ShownInputs, plan.OmittedInputCount
 	status.EndedReducerCount, status.FailedReducerCount = progress.GetEndedReducerCount(), progress.GetFailedReducerCount()
@@ -180,7 +191,7 @@ func (s *Service) ListJobs(ctx context.Context, user *clusterpb.User) ([]*api.Jo
 	group.SetLimit(maxConcurrentStatusCount)
 	for index, record := range records {
 		statuses[index] = s.formatStatus(record)
-		if !job.HasEnded(record) {
+		if record.State == jobpb.State_STATE_RUNNING {
 			group.Go(func() error {
 				if current, err := s.queryScheduler(ctx, record, 0); err == nil && !job.HasEnded(current) {
 					statuses[index] = s.formatStatus(current)

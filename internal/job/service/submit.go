@@ -77,6 +77,9 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 	if err != nil {
 		return "", err
 	}
+	if len(request.Spec.After) > 0 {
+		return s.queueJob(ctx, user, id, request, digest)
+	}
 	resolved, err := s.prepareJob(ctx, user, id, &request.Spec)
 	if err != nil {
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
