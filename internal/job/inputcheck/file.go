@@ -129,6 +129,17 @@ func (f *File) IsKnownIntact() bool {
 	return f.scan.isComplete && f.scan.damage == nil
 }
 
+// RecordIntactPrefix takes a size below the Offset of any damage, or that of an intact file, from another decoder of the
+// same rules.
+func (f *File) RecordIntactPrefix(size int64) {
+	if size == f.size && f.path != "" && !f.IsKnownIntact() {
+		// After an error, a later task decodes the file again.
+		_ = unix.Setxattr(f.path, intactAttribute, strconv.AppendInt(nil, f.size, 10), 0)
+	}
+	s := f.scan
+	s.update(func() { s.intactSize, s.isComplete = max(s.intactSize, size), s.isComplete || size == f.size })
+}
+
 // CheckAll returns the file's first damage, or nil.
 func (f *File) CheckAll(ctx context.Context) (*Damage, error) {
 	return f.waitForScan(ctx, math.MaxInt64)
@@ -218,7 +229,7 @@ func (f *File) startScan() error {
 		}
 		s.update(func() {
 			s.cancel()
-			s.cancel, s.damage, s.isComplete, s.err = nil, damage, err == nil, err
+			s.cancel, s.damage, s.isComplete, s.err = nil, damage, s.isComplete || err == nil, err
 		})
 	}()
 	return nil

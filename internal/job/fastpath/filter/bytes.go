@@ -8,15 +8,7 @@ import (
 	"encoding/hex"
 	"hash"
 	"strings"
-	"sync"
-
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
-
-// maxCompressedBytes is the size of gzip's input buffer, so that the program reads all of an accepted input at once.
-const maxCompressedBytes = 256 << 10
-
-var decoders = sync.Pool{New: func() any { return new(gunzip.Reader) }}
 
 func compileCat(_ optionValues, operands []string) Filter {
 	if len(operands) > 0 {
@@ -30,38 +22,6 @@ func copyInput(call *Call) bool {
 	return true
 }
 
-func compileGzip(options optionValues, operands []string) Filter {
-	if len(operands) > 0 || !options.has('d') {
-		return nil
-	}
-	writesStdout, isForced := options.has('c'), options.has('f')
-	return func(call *Call) (ok bool) {
-		input := call.Input
-		switch {
-		case call.Name != "" && !writesStdout:
-			return false
-		// gzip's other formats start with 0x1f too, or with PK.
-		case len(input) > 1 && input[0] != gunzip.Magic[0] && input[0] != 0 && !bytes.HasPrefix(input, []byte("PK")):
-			return isForced && writesStdout && copyInput(call)
-		case call.Decoded != nil:
-			call.Output, call.Decoded, call.IsDecodedUsed = call.Decoded, call.Output, true
-			return true
-		}
-		call.Output, ok = DecodeGzip(call.Output, input)
-		return ok
-	}
-}
-
-// DecodeGzip decodes input into the memory of buffer, if it is intact and the filter of gzip accepts its size.
-func DecodeGzip(buffer, input []byte) (output []byte, ok bool) {
-	if len(input) > maxCompressedBytes || !bytes.HasPrefix(input, []byte(gunzip.Magic)) {
-		return buffer[:0], false
-	}
-	decoder := decoders.Get().(*gunzip.Reader)
-	defer decoders.Put(decoder)
-	return decoder.Decompress(buffer, input, MaxOutputBytes)
-}
-
 func compileMD5(_ optionValues, operands []string) Filter { return compileDigest(md5.New(), operands) }
 
 func compileSHA256(_ optionValues, operands []string) Filter {
@@ -73,8 +33,10 @@ func compileDigest(digest hash.Hash, operands []string) Filter {
 		return nil
 	}
 	return func(call *Call) bool {
-		digest.Reset()
-		digest.Write(call.Input)
+		if digest.Write(call.Input); call.HasMore {
+			return true
+		}
+		defer digest.Reset()
 		call.Output = append(hex.AppendEncode(call.Output, digest.Sum(nil)), "  "+cmp.Or(call.Name, "-")+"\n"...)
 		return !needsEscapes(call.Name)
 	}
@@ -93,7 +55,10 @@ func compileWc(options optionValues, operands []string) Filter {
 		if call.MaySeek = !countsLines; countsLines {
 			count = bytes.Count(call.Input, []byte{'\n'})
 		}
-		if call.appendCount(count); call.Name != "" {
+		if call.count += count; call.HasMore {
+			return true
+		}
+		if call.appendCount(call.count); call.Name != "" {
 			call.Output = append(call.Output, " "+call.Name...)
 		}
 		call.appendLine(nil)
@@ -127,7 +92,7 @@ func compileTr(options optionValues, operands []string) Filter {
 		return nil
 	}
 	return func(call *Call) bool {
-		output, size := append(call.Output, call.Input...), 0
+		output, size := append(call.Output, call.Input...), len(call.Output)
 		for _, value := range call.Input {
 			output[size] = replacements[value]
 			size += int(keptCounts[value])

@@ -1,4 +1,4 @@
-// Package filter computes what the commonest calls of GNU's text filters print in the C locale, for an input that is in memory.
+// Package filter computes what the commonest calls of GNU's text filters print in the C locale.
 //
 // It reports no errors. It refuses every call and every input for which the program would print a message, fail, or depend on
 // its version, and the caller then runs the program. See journal/runner-filters.md.
@@ -6,6 +6,7 @@ package filter
 
 import (
 	"bytes"
+	"cmp"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -15,12 +16,17 @@ import (
 // MaxOutputBytes bounds a filter's output.
 const MaxOutputBytes = 1 << 20
 
-// Call is one run of a filter.
+// Call is one run of a filter, or in a Stream one of several.
 type Call struct {
 	Input []byte
+	// HasMore is set if the input continues in the next run. count is what a filter carries over to that.
+	HasMore bool
+	count   int
+	// IsDone is set if the program needs no further input.
+	IsDone bool
 	// Name is the operand that names Input, if there is one.
 	Name string
-	// Output is empty at first, and never shares memory with Input.
+	// Output is appended to, and never shares memory with Input.
 	Output []byte
 	// Decoded, unless nil, is the result of DecodeGzip for Input. A filter that uses it exchanges it with Output, and sets IsDecodedUsed.
 	Decoded       []byte
@@ -40,26 +46,31 @@ type program struct {
 	marker string
 	// flags and valued are the letters of the options without and with a value.
 	flags, valued string
-	// compile returns nil if it refuses the options or the operands.
+	// compile, unless nil, returns nil if it refuses the options or the operands.
 	compile func(options optionValues, operands []string) Filter
+	unit    inputUnit
+	// longOptions has the short form of each long option.
+	longOptions map[string]string
 }
 
 const coreutilsMarker = "GNU coreutils"
 
 var programs = map[string]program{
-	"basename":  {coreutilsMarker, "", "", func(optionValues, []string) Filter { return nil }}, // See ComputeBasename.
-	"cat":       {coreutilsMarker, "", "", compileCat},
-	"cut":       {coreutilsMarker, "s", "bcdf", compileCut},
-	"grep":      {"bug-grep@gnu.org", "EFcoqv", "e", compileGrep},
-	"gzip":      {"bug-gzip@gnu.org", "cdfq", "", compileGzip},
-	"head":      {coreutilsMarker, "", "cn", compileHead},
-	"md5sum":    {coreutilsMarker, "", "", compileMD5},
-	"sha256sum": {coreutilsMarker, "", "", compileSHA256},
-	"sort":      {coreutilsMarker, "nru", "", compileSort},
-	"tail":      {coreutilsMarker, "", "n", compileTail},
-	"tr":        {coreutilsMarker, "cd", "", compileTr},
-	"uniq":      {coreutilsMarker, "cdu", "", compileUniq},
-	"wc":        {coreutilsMarker, "cl", "", compileWc},
+	"basename":  {marker: coreutilsMarker}, // See ComputeBasename.
+	"bgzip":     {"bgzip (htslib)", "cd", "@", nil, wholeInput, decompressorOptions},
+	"cat":       {coreutilsMarker, "", "", compileCat, anyBytes, nil},
+	"cut":       {coreutilsMarker, "s", "bcdf", compileCut, wholeLines, nil},
+	"grep":      {"bug-grep@gnu.org", "EFcoqv", "e", compileGrep, wholeLines, nil},
+	"gzip":      {"bug-gzip@gnu.org", "cdfqt", "", compileGzip, wholeInput, decompressorOptions},
+	"head":      {coreutilsMarker, "", "cn", compileHead, anyBytes, nil},
+	"md5sum":    {coreutilsMarker, "", "", compileMD5, anyBytes, nil},
+	"pigz":      {"pigz 2.", "cdq", "p", nil, wholeInput, decompressorOptions},
+	"sha256sum": {coreutilsMarker, "", "", compileSHA256, anyBytes, nil},
+	"sort":      {coreutilsMarker, "nru", "", compileSort, wholeInput, nil},
+	"tail":      {coreutilsMarker, "", "n", compileTail, anyBytes, nil},
+	"tr":        {coreutilsMarker, "cd", "", compileTr, anyBytes, nil},
+	"uniq":      {coreutilsMarker, "cdu", "", compileUniq, wholeInput, nil},
+	"wc":        {coreutilsMarker, "cl", "", compileWc, anyBytes, nil},
 }
 
 // Identify returns the name of the program at path, if the system's packages installed it and this package reproduces it.
@@ -76,22 +87,30 @@ func Identify(path string) string {
 
 // Compile returns nil unless it can reproduce the program with these arguments, which omit an operand that names the input.
 func Compile(name string, arguments []string) Filter {
-	found, isKnown := programs[name]
-	if !isKnown {
-		return nil
+	run, _ := compileCall(name, arguments)
+	return run
+}
+
+func compileCall(name string, arguments []string) (Filter, inputUnit) {
+	found := programs[name]
+	if found.compile == nil {
+		return nil, wholeInput
 	}
 	if (name == "head" || name == "tail") && len(arguments) == 1 && len(arguments[0]) > 1 && arguments[0][0] == '-' && isDigit(arguments[0][1]) {
 		arguments = []string{"-n", arguments[0][1:]}
 	}
 	options, operands := found.parseOptions(arguments)
 	if options == nil {
-		return nil
+		return nil, wholeInput
 	}
 	run := found.compile(options, operands)
 	if run == nil {
-		return nil
+		return nil, wholeInput
 	}
-	return func(call *Call) bool { return run(call) && len(call.Output) <= MaxOutputBytes }
+	if name == "tail" && !strings.HasPrefix(options['n'], "+") {
+		found.unit = wholeInput
+	}
+	return func(call *Call) bool { return run(call) && len(call.Output) <= MaxOutputBytes }, found.unit
 }
 
 // optionValues maps an option's letter to its value.
@@ -102,17 +121,20 @@ func (o optionValues) has(letter byte) bool {
 	return isSet
 }
 
-// parseOptions returns nil for a long or unknown option, a second value, and an option that follows an operand.
+// parseOptions returns nil for an unknown option, a second value, and an option that follows an operand.
 func (p program) parseOptions(arguments []string) (options optionValues, operands []string) {
 	options = optionValues{}
 	for index := 0; index < len(arguments); index++ {
-		letters, isOption := strings.CutPrefix(arguments[index], "-")
-		if !isOption {
-			operands = append(operands, letters)
+		argument := cmp.Or(p.longOptions[arguments[index]], arguments[index])
+		letters, isOption := strings.CutPrefix(argument, "-")
+		switch {
+		case !isOption || letters == "":
+			operands = append(operands, argument)
 			continue
-		}
-		if letters == "" || len(operands) > 0 {
+		case len(operands) > 0:
 			return nil, nil
+		case letters == "-":
+			return options, arguments[index+1:]
 		}
 		for letters != "" {
 			letter, value := letters[0], ""

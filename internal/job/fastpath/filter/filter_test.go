@@ -34,14 +34,14 @@ var argumentChoices = map[string][][]string{
 		{"-f1", "-f2", "-f~1,3", "-f2-", "-f-2", "-f2-3,5-", "-f3,1", "-f1-2,2", "-f0", "-f-", "-f1,", "-f3-2", "-c1", "-c2-4", "-b~-3,5-", "-c1~-f1", "-c~~-f1"},
 	},
 	"tr": {
-		{"", "", "", "-d", "-cd", "-c", "-s"},
+		{"", "", "", "-d", "-cd", "-c", "-s", "--"},
 		{"A", "AC", "ACA", "A-Z", "a-z0-9", `\n`, `\t,`, `\\n`, "[:upper:]", "[:lower:]", "[A]", "Z-A", "A-", "A-C-a", "\xff", `\n-A`},
 		{"", "", "x", "xyz", "a-z", `\n`, "[:lower:]", "[:upper:]", "[x*]"},
 	},
 	"grep": {
-		{"", "", "-c", "-v", "-cv", "-o", "-q", "-qc", "-qv", "-oc", "-oq", "-i"},
-		{"", "", "-F", "-E", "-e", "-EF"},
-		{"A", "AC", "AA", "^A", "C$", "^A$", "^$", "^", "$", "^^", "A.", "A*", "+", "^+$", "A|C", "a b", "\xff", "1\t", "A\nC", `\$`, "-1", "{", "(A)"},
+		{"", "", "-c", "-v", "-cv", "-o", "-q", "-qc", "-qv", "-oc", "-oq", "-i", "--stdout"},
+		{"", "", "-F", "-E", "-e", "-EF", "--"},
+		{"A", "AC", "AA", "^A", "C$", "^A$", "^$", "^", "$", "^^", "A.", "A*", "+", "^+$", "A|C", "a b", "\xff", "1\t", "A\nC", `\$`, "-1", "-", "{", "(A)"},
 	},
 }
 
@@ -107,6 +107,7 @@ func TestFiltersEqualThePrograms(t *testing.T) {
 				require.NoError(t, file.Close())
 				require.Equal(t, string(expected), string(call.Output), "%q on %q", command.Args, call.Input)
 				require.Equal(t, command.ProcessState.ExitCode(), call.Status, "%q on %q", command.Args, call.Input)
+				requireSameStream(t, random, NewStream(name, arguments, call.Name), call)
 				comparedCount++
 			}
 			require.Greater(t, comparedCount, *callCount/20)
@@ -114,9 +115,28 @@ func TestFiltersEqualThePrograms(t *testing.T) {
 	}
 }
 
+// requireSameStream gives stream, which may be nil, the input of expected in parts of any size.
+func requireSameStream(t *testing.T, random *rand.Rand, stream *Stream, expected Call) {
+	if stream == nil {
+		return
+	}
+	var output []byte
+	for rest, hasMore := expected.Input, true; hasMore && !stream.IsDone(); {
+		size := min(len(rest), random.IntN(1<<random.IntN(8)))
+		hasMore = size < len(rest) || random.IntN(2) == 0
+		part, ok := stream.Process(bytes.Clone(rest[:size]), hasMore)
+		require.True(t, ok)
+		output, rest = append(output, part...), rest[size:]
+	}
+	require.Equal(t, string(expected.Output), string(output), "%q", expected.Input)
+	require.Equal(t, expected.Status, stream.GetStatus(), "%q", expected.Input)
+}
+
 func TestOutputIsBounded(t *testing.T) {
 	require.False(t, Compile("uniq", []string{"-c"})(&Call{Input: bytes.Repeat([]byte("a\nb\n"), MaxOutputBytes/8)}))
 	require.False(t, Compile("sort", nil)(&Call{Input: bytes.Repeat([]byte("\n"), maxSortedLineCount)}))
+	_, ok := NewStream("cut", []string{"-c1"}, "").Process(make([]byte, MaxOutputBytes+1), true)
+	require.False(t, ok)
 }
 
 func TestFindLiteralEqualsIndex(t *testing.T) {
@@ -127,8 +147,11 @@ func TestFindLiteralEqualsIndex(t *testing.T) {
 		}
 		return text
 	}
-	for range 20_000 {
-		text, literal := generateText(100), generateText(9)
-		require.Equal(t, bytes.Index(text, literal), findLiteral(text, literal), "%q in %q", literal, text)
+	defer func(original func(*literal, []byte) (int, bool)) { findCandidate = original }(findCandidate)
+	for _, findCandidate = range []func(*literal, []byte) (int, bool){findCandidate, findCandidateInWords} {
+		for range 20_000 {
+			text, pattern := generateText(300), generateText(9)
+			require.Equal(t, bytes.Index(text, pattern), newLiteral(string(pattern)).findIn(text), "%q in %q", pattern, text)
+		}
 	}
 }

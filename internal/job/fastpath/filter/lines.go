@@ -12,12 +12,17 @@ import (
 // maxSortedLineCount bounds the memory of a sort.
 const maxSortedLineCount = 32 << 10
 
-// skipLines returns what follows the first count lines.
-func skipLines(text []byte, count int) []byte {
-	for ; count > 0 && len(text) > 0; count-- {
-		_, text = cutLine(text)
+// skipLines returns the input that follows the first count lines of all runs.
+func (c *Call) skipLines(count int) []byte {
+	rest := c.Input
+	for ; c.count < count; c.count++ {
+		index := bytes.IndexByte(rest, '\n')
+		if index < 0 {
+			return nil
+		}
+		rest = rest[index+1:]
 	}
-	return text
+	return rest
 }
 
 func compileHead(options optionValues, operands []string) Filter {
@@ -30,9 +35,13 @@ func compileHead(options optionValues, operands []string) Filter {
 	}
 	countsLines := options.has('n')
 	return func(call *Call) bool {
-		if call.UnreadSize = max(0, len(call.Input)-count); countsLines {
-			call.UnreadSize = len(skipLines(call.Input, count))
+		if countsLines {
+			call.UnreadSize = len(call.skipLines(count))
+		} else {
+			size := min(len(call.Input), count-call.count)
+			call.UnreadSize, call.count = len(call.Input)-size, call.count+size
 		}
+		call.IsDone = call.count == count
 		call.Output = append(call.Output, call.Input[:len(call.Input)-call.UnreadSize]...)
 		return true
 	}
@@ -52,8 +61,8 @@ func compileTail(options optionValues, operands []string) Filter {
 		if call.MaySeek = !isFromStart; !isFromStart {
 			skippedCount = bytes.Count(call.Input, []byte{'\n'}) - count
 		}
-		call.Output = append(call.Output, skipLines(call.Input, skippedCount)...)
-		return hasWholeLines(call.Input)
+		call.Output = append(call.Output, call.skipLines(skippedCount)...)
+		return isFromStart || hasWholeLines(call.Input)
 	}
 }
 
