@@ -11,31 +11,37 @@ import (
 	"unicode/utf8"
 )
 
-const byteOrderMark = "\ufeff"
+const (
+	byteOrderMark = "\ufeff"
+	separators    = ",\t;"
+)
 
 // sheetReader splits a text into the records of RFC 4180. Unlike encoding/csv, it keeps a quote inside an unquoted
 // cell without accepting an unterminated quoted one, and its cells share the text's memory.
 type sheetReader struct {
 	remainder string
+	// separator is zero if the header has one column. Each of separators then makes a row ragged: it may be a row of
+	// a table below a title.
 	separator byte
 	// lineNumber is that of the start of remainder.
 	lineNumber int
 }
 
-// newSheetReader takes the separator from the first line that has one of its own or a name. No valid name contains one.
+// newSheetReader takes the separator from the header, since no valid name contains one.
 func newSheetReader(text string) *sheetReader {
-	r := &sheetReader{remainder: strings.TrimPrefix(text, byteOrderMark), separator: ',', lineNumber: 1}
+	r := &sheetReader{remainder: strings.TrimPrefix(text, byteOrderMark), lineNumber: 1}
 	if rest, hasHint := strings.CutPrefix(r.remainder, "sep="); hasHint && strings.IndexAny(rest, "\r\n") == 1 {
 		r.separator, r.remainder = rest[0], rest[1:] // Excel's declaration.
 		return r
 	}
 	for line := range strings.FieldsFuncSeq(r.remainder, func(c rune) bool { return c == '\r' || c == '\n' }) {
-		if index := strings.IndexAny(line, ",\t;"); index >= 0 {
+		if strings.Trim(line, separators+` "`) == "" {
+			continue
+		}
+		if index := strings.IndexAny(line, separators); index >= 0 {
 			r.separator = line[index]
 		}
-		if strings.Trim(line, ",\t; \"") != "" {
-			break
-		}
+		break
 	}
 	return r
 }
@@ -53,7 +59,7 @@ func (r *sheetReader) readRecord(cells []string) ([]string, error) {
 			cell = quoted
 		}
 		cells = append(cells, cell)
-		if r.remainder == "" || r.remainder[0] != r.separator {
+		if r.remainder == "" || !r.isSeparator(r.remainder[0]) {
 			r.remainder, r.lineNumber = strings.TrimPrefix(strings.TrimPrefix(r.remainder, "\r"), "\n"), r.lineNumber+1
 			return cells, nil
 		}
@@ -61,9 +67,16 @@ func (r *sheetReader) readRecord(cells []string) ([]string, error) {
 	}
 }
 
+func (r *sheetReader) isSeparator(character byte) bool {
+	if r.separator == 0 {
+		return strings.IndexByte(separators, character) >= 0
+	}
+	return character == r.separator
+}
+
 func (r *sheetReader) findCellEnd() int {
 	for index := range len(r.remainder) {
-		if character := r.remainder[index]; character == r.separator || character == '\n' || character == '\r' {
+		if character := r.remainder[index]; r.isSeparator(character) || character == '\n' || character == '\r' {
 			return index
 		}
 	}
@@ -112,8 +125,8 @@ func scanSheet(text string, visitHeader, visitRow func(cells []string) error) (e
 			}
 			return visitHeader(slices.Clone(cells[:columnCount]))
 		case len(cells) != width:
-			return fmt.Errorf("the row has %d cells and the header has %d; quote a cell that contains %q, "+
-				"and remove any title above the header", len(cells), width, reader.separator)
+			return fmt.Errorf("the row has %d cells and the header has %d; quote a cell that contains a separator, "+
+				"and remove any title above the header", len(cells), width)
 		case !isBlank(cells[columnCount:]):
 			return errors.New("the row has a cell in a column without a name; remove any title above the header")
 		}
