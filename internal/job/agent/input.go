@@ -27,6 +27,9 @@ const (
 	// window starts the next one, and the verification would then run ahead of the command.
 	verifyLag          = 64 << 20
 	verifyPollInterval = 10 * time.Millisecond
+	// verifyDelay is about the time that a command needs for verifyLag. One that ends sooner gets only the second check,
+	// which then follows its reads as closely as the first would.
+	verifyDelay = 250 * time.Millisecond
 )
 
 // inputBuffer holds a typical small input, which would otherwise be most of what a task allocates.
@@ -129,6 +132,11 @@ func verifyFile(
 			return nil
 		}
 		return file.VerifyUncached(ctx, offset, length)
+	}
+	select {
+	case <-time.After(verifyDelay):
+	case <-commandEnded:
+	case <-ctx.Done():
 	}
 	for offset := int64(0); offset < size && err == nil; offset += verifyChunkSize {
 		if err = waitUntilCached(ctx, handle, min(offset+verifyChunkSize+verifyLag, size)-1, commandEnded); err == nil && !wait.IsClosed(commandEnded) {
