@@ -107,7 +107,7 @@ func (s *server) handleProbe(ctx context.Context, _ rpc.NodeID, request *blobpb.
 	if IsDamage(err) {
 		return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_MISSING}, nil
 	}
-	return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_DURABLE}, err
+	return &blobpb.ProbeResponse{Presence: presence}, err
 }
 
 func (s *server) handleAttest(_ rpc.NodeID, request *blobpb.AttestRequest, reply func(*blobpb.Result, error)) {

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +26,6 @@ const (
 	// probeTimeout and replacementTimeout bound the waits for a storage node.
 	probeTimeout       = 750 * time.Millisecond
 	replacementTimeout = 1500 * time.Millisecond
-	// maxSpareAttempts bounds the nodes that one resolution asks for a spare copy.
-	maxSpareAttempts = 3
 )
 
 // resolutionStep is what the answers of a staged write's nodes call for.
@@ -42,33 +39,35 @@ const (
 	stepReplace
 )
 
+func isIntact(presence blobpb.Presence) bool {
+	return presence == blobpb.Presence_PRESENCE_DURABLE || presence == blobpb.Presence_PRESENCE_ATTESTED ||
+		presence == blobpb.Presence_PRESENCE_UNATTESTED
+}
+
 // planResolution aborts only a write that was never confirmed, or that has lost every copy.
 func planResolution(presences []blobpb.Presence) resolutionStep {
 	hasAny := func(presence blobpb.Presence) bool { return slices.Contains(presences, presence) }
-	switch hasDurable, hasUnknown := hasAny(blobpb.Presence_PRESENCE_DURABLE), hasAny(blobpb.Presence_PRESENCE_UNKNOWN); {
-	case hasAny(blobpb.Presence_PRESENCE_REFUSED), !hasDurable && !hasUnknown:
-		return stepAbort
-	case !hasDurable:
-		return stepRetry
-	case hasUnknown || hasAny(blobpb.Presence_PRESENCE_MISSING):
-		return stepReplace
-	default:
+	switch {
+	case !slices.ContainsFunc(presences, func(presence blobpb.Presence) bool { return !isIntact(presence) }):
 		return stepFinalize
+	case hasAny(blobpb.Presence_PRESENCE_REFUSED), hasAny(blobpb.Presence_PRESENCE_UNATTESTED):
+		return stepAbort
+	case slices.ContainsFunc(presences, isIntact):
+		return stepReplace
+	case hasAny(blobpb.Presence_PRESENCE_UNKNOWN):
+		return stepRetry
 	}
+	return stepAbort
 }
 
 func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
-	durable := &blobpb.Blob{Id: write.Blob.Id, Size: write.Blob.Size, Checksum: write.Blob.Checksum}
-	verdict, err := r.chooseVerdict(ctx, write, durable)
+	verdict, err := r.chooseVerdict(ctx, write)
 	if err == nil {
 		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Verdict: verdict, Probed: write.Blob.Copies}
 		command := &metadatapb.Command{Version: shard.FormatVersion, UnixMs: time.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
 		_, err = r.local.proposeCommand(ctx, command, consensus.Majority)
-	}
-	if err == nil && verdict == metadatapb.Verdict_VERDICT_FINALIZE {
-		err = r.removeSpareCopies(ctx, write, durable)
 	}
 	r.server.logger.Debug("resolution of a staged write ended", "shard", r.shardID, "key", write.Key, "verdict", verdict, "error", err)
 	r.mutex.Lock()
@@ -77,11 +76,11 @@ func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
 }
 
 // chooseVerdict handles an undecided write, or an unverified one. After an error the write stays as it is.
-// It adds the copies that it finds or makes to durable.
-func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending, durable *blobpb.Blob) (metadatapb.Verdict, error) {
+func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (metadatapb.Verdict, error) {
+	durable := &blobpb.Blob{Id: write.Blob.Id, Size: write.Blob.Size, Checksum: write.Blob.Checksum}
 	presences := r.probeCopies(ctx, write)
 	for position, probed := range write.Blob.Copies {
-		if presences[position] == blobpb.Presence_PRESENCE_DURABLE {
+		if isIntact(presences[position]) {
 			durable.Copies = append(durable.Copies, probed)
 		}
 	}
@@ -106,66 +105,11 @@ func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending, dura
 	case isChanged && write.Executed:
 		// The version has been overwritten, or repair has replaced the copy.
 		return metadatapb.Verdict_VERDICT_END_REPAIR, nil
-	case !isChanged && !write.Finalized && r.isBlocking(write.ID):
-		// The write may have been confirmed, so only this lets the blocked request proceed.
-		// It ends a confirmed version, so it must not depend on one node.
-		return metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED, r.ensureTwoCopies(ctx, write, durable)
+	case !isChanged && !write.Finalized && slices.Contains(presences, blobpb.Presence_PRESENCE_ATTESTED):
+		// Both sites have had the bytes, so the version is as safe as one that was confirmed before the fault.
+		return metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED, nil
 	}
 	return 0, err
-}
-
-// ensureTwoCopies adds a spare copy in the site of a single durable one.
-func (r *resolver) ensureTwoCopies(ctx context.Context, write *shard.Pending, durable *blobpb.Blob) error {
-	if len(durable.Copies) > 1 {
-		return nil
-	}
-	member := r.server.member
-	site := member.GetMap().GetNode(rpc.NodeID(durable.Copies[0].Node)).GetSite()
-	candidates := slices.DeleteFunc(slices.Clone(member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)), func(node *clusterpb.Node) bool {
-		return node.Site != site || node.State != clusterpb.NodeState_NODE_STATE_ACTIVE || !member.IsStoreLive(rpc.NodeID(node.Id)) ||
-			slices.ContainsFunc(write.Blob.Copies, func(named *blobpb.Copy) bool { return named.Node == node.Id })
-	})
-	err := errors.New("no live node can take a second copy")
-	for _, index := range rand.Perm(len(candidates))[:min(len(candidates), maxSpareAttempts)] {
-		err = r.replaceCopy(ctx, durable, &metadatapb.ChangeCopy{Blob: write.Blob, AddNode: candidates[index].Id})
-		if err == nil || errors.Is(err, ErrBlobChanged) {
-			break
-		}
-	}
-	return err
-}
-
-// removeSpareCopies follows the verification of durable, a full set. A spare that it leaves only takes space.
-// It reads the record again, because another replica may have added a spare since this resolution began.
-func (r *resolver) removeSpareCopies(ctx context.Context, write *shard.Pending, durable *blobpb.Blob) error {
-	clusterMap := r.server.member.GetMap()
-	copiesPerSite, keptCounts := clusterMap.CountCopiesPerSite(write.BucketID), map[string]int{}
-	getSite := func(stored *blobpb.Copy) string { return clusterMap.GetNode(rpc.NodeID(stored.Node)).GetSite() }
-	kept := &blobpb.Blob{Id: durable.Id, Size: durable.Size, Checksum: durable.Checksum}
-	surplusCount := len(durable.Copies) - len(clusterMap.GetDataSites())*copiesPerSite
-	if surplusCount < 0 {
-		return nil
-	}
-	for _, stored := range durable.Copies {
-		if keptCounts[getSite(stored)] >= copiesPerSite && surplusCount > 0 {
-			surplusCount--
-			continue
-		}
-		keptCounts[getSite(stored)]++
-		kept.Copies = append(kept.Copies, stored)
-	}
-	record, err := r.server.records.GetCopyRecord(ctx, kept.Copies[0])
-	for _, stored := range record.GetBlob().GetCopies() {
-		isKept := slices.ContainsFunc(kept.Copies, func(other *blobpb.Copy) bool { return other.Node == stored.Node })
-		if err != nil || isKept || keptCounts[getSite(stored)] < copiesPerSite {
-			continue
-		}
-		// The shard removes the spare only while the record has all of kept.
-		ticket := r.server.records.OpenTicket(r.shardID)
-		err = r.commitChange(ctx, ticket, &metadatapb.ChangeCopy{Blob: kept, Remove: stored})
-		ticket.Close()
-	}
-	return err
 }
 
 // probeCopies also asks through the replicas of the third site, so that a cut between the data sites hides no node.
@@ -192,9 +136,12 @@ func (r *resolver) probeCopies(ctx context.Context, write *shard.Pending) []blob
 			presence := r.server.blobs.ProbeCopy(ctx, probed, write.Incarnations[position], relays)
 			isRemoved := node != nil && (node.State == clusterpb.NodeState_NODE_STATE_REMOVED || !slices.Contains(clusterMap.GetDataSites(), node.Site))
 			// A refusal no longer matters once the write is finalized. After a restore, it may be that of a moved copy.
-			isVoidRefusal := presence == blobpb.Presence_PRESENCE_REFUSED && (write.Finalized || write.Restored)
-			if presence == blobpb.Presence_PRESENCE_UNKNOWN && isRemoved || isVoidRefusal {
+			switch isRefusalVoid := write.Finalized || write.Restored; {
+			case presence == blobpb.Presence_PRESENCE_UNKNOWN && isRemoved,
+				presence == blobpb.Presence_PRESENCE_REFUSED && isRefusalVoid:
 				presence = blobpb.Presence_PRESENCE_MISSING
+			case presence == blobpb.Presence_PRESENCE_UNATTESTED && isRefusalVoid:
+				presence = blobpb.Presence_PRESENCE_DURABLE
 			}
 			presences[position] = presence
 		})
@@ -209,7 +156,7 @@ func (r *resolver) replaceCopies(ctx context.Context, write *shard.Pending, pres
 	request := cluster.PlacementRequest{Size: write.Blob.Size, CopiesPerSite: clusterMap.CountCopiesPerSite(write.BucketID)}
 	var missing []*blobpb.Copy
 	for position, probed := range write.Blob.Copies {
-		if presences[position] == blobpb.Presence_PRESENCE_DURABLE {
+		if isIntact(presences[position]) {
 			request.Chosen = append(request.Chosen, rpc.NodeID(probed.Node))
 			continue
 		}
@@ -239,7 +186,7 @@ func (r *resolver) replaceCopies(ctx context.Context, write *shard.Pending, pres
 	return err
 }
 
-// replaceCopy makes a copy from durable, links it, and adds it to durable.
+// replaceCopy makes a copy from durable, and links it.
 func (r *resolver) replaceCopy(ctx context.Context, durable *blobpb.Blob, change *metadatapb.ChangeCopy) error {
 	ticket := r.server.records.OpenTicket(r.shardID)
 	defer ticket.Close()
@@ -248,14 +195,7 @@ func (r *resolver) replaceCopy(ctx context.Context, durable *blobpb.Blob, change
 	if err := r.server.blobs.Replicate(replicationCtx, rpc.NodeID(change.AddNode), ticket.ID, durable); err != nil {
 		return err
 	}
-	err := r.commitChange(ctx, ticket, change)
-	if err == nil {
-		durable.Copies = append(durable.Copies, &blobpb.Copy{Node: change.AddNode, Id: ticket.ID})
-	}
-	return err
-}
-
-func (r *resolver) commitChange(ctx context.Context, ticket *Ticket, change *metadatapb.ChangeCopy) error {
-	_, err := r.server.records.applyMutation(ctx, ticket, &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeCopy{ChangeCopy: change}}, directMajority)
+	mutation := &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeCopy{ChangeCopy: change}}
+	_, err := r.server.records.applyMutation(ctx, ticket, mutation, directMajority)
 	return err
 }

@@ -34,7 +34,7 @@ type resolver struct {
 	oldIndex atomic.Uint64
 
 	mutex sync.Mutex
-	// running maps each write that is being resolved to whether a request waits for it.
+	// running has the writes that are being resolved.
 	running map[shard.WriteKey]bool
 }
 
@@ -164,16 +164,13 @@ func listUndecidedPredecessors(pending, blockers []*shard.Pending) []*shard.Pend
 func (r *resolver) claimWrite(id shard.WriteKey, isBlocking bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	wasBlocking, isRunning := r.running[id]
-	if !isRunning && (len(r.running) >= maxConcurrentResolutions || !isBlocking && len(r.running) >= maxConcurrentResolutions/2) {
+	limit := maxConcurrentResolutions
+	if !isBlocking {
+		limit /= 2
+	}
+	if r.running[id] || len(r.running) >= limit {
 		return false
 	}
-	r.running[id] = wasBlocking || isBlocking
-	return !isRunning
-}
-
-func (r *resolver) isBlocking(id shard.WriteKey) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.running[id]
+	r.running[id] = true
+	return true
 }

@@ -51,13 +51,17 @@ type unansweredBatches struct {
 type batchKind struct {
 	copiesPerSite int
 	hasLocalCopy  bool
+	// isChained is set for writes that stage their records.
+	isChained bool
 }
 
 type copyBatch struct {
 	kind     batchKind
 	nodes    []rpc.NodeID
 	maxBytes int
-	copies   []*blobpb.SmallCopy
+	// chain is nil if all nodes get their copies at once.
+	chain  *copyChain
+	copies []*blobpb.SmallCopy
 	// outcomes has the channel of each copy's write.
 	outcomes []chan<- copyOutcome
 	// content holds the copies' bytes, since a cancelled write releases its own buffer.
@@ -79,6 +83,8 @@ func (b *copyBatcher) recordArrival(now time.Time) (isBusy bool) {
 }
 
 func (b *copyBatcher) recordSend(node rpc.NodeID, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	batches := b.unanswered[node]
 	if batches.count++; batches.count == 1 {
 		batches.since = now
@@ -87,6 +93,8 @@ func (b *copyBatcher) recordSend(node rpc.NodeID, now time.Time) {
 }
 
 func (b *copyBatcher) recordAnswer(node rpc.NodeID, now time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if count := b.unanswered[node].count - 1; count > 0 {
 		b.unanswered[node] = unansweredBatches{count: count, since: now}
 	} else {
@@ -103,9 +111,9 @@ func (b *copyBatcher) listStalledNodes(now time.Time) (nodes []rpc.NodeID) {
 	return nodes
 }
 
-// addToBatch returns the nodes to which small will be sent, each of which yields one outcome.
+// addToBatch returns the batch in which small will be sent, each of whose nodes yields one outcome.
 // It returns nil if the caller must place and send the copies itself.
-func (s *Service) addToBatch(small *blobpb.SmallCopy, kind batchKind, outcomes chan<- copyOutcome) []rpc.NodeID {
+func (s *Service) addToBatch(small *blobpb.SmallCopy, kind batchKind, outcomes chan<- copyOutcome) *copyBatch {
 	if len(small.Data) > maxBatchedSize {
 		return nil
 	}
@@ -124,11 +132,15 @@ func (s *Service) addToBatch(small *blobpb.SmallCopy, kind batchKind, outcomes c
 	if batch == nil {
 		return nil
 	}
-	start := len(batch.content.data)
-	batch.content.data = append(batch.content.data, small.Data...)
-	small.Data = batch.content.data[start:]
-	batch.copies, batch.outcomes = append(batch.copies, small), append(batch.outcomes, outcomes)
-	return batch.nodes
+	batch.addCopy(small, outcomes)
+	return batch
+}
+
+func (b *copyBatch) addCopy(small *blobpb.SmallCopy, outcomes chan<- copyOutcome) {
+	start := len(b.content.data)
+	b.content.data = append(b.content.data, small.Data...)
+	small.Data = b.content.data[start:]
+	b.copies, b.outcomes = append(b.copies, small), append(b.outcomes, outcomes)
 }
 
 // openBatch returns nil if placement fails. The caller holds the batcher's mutex.
@@ -153,6 +165,9 @@ func (s *Service) openBatch(kind batchKind) *copyBatch {
 		s.forgetEndedIncarnation(node)
 		batch.maxBytes = min(batch.maxBytes, s.Member.GetTransport().GetSendWindow(node, rpc.Data)/8*7) // The rest is for headers.
 	}
+	if kind.isChained {
+		batch.chain = s.newChain(nodes)
+	}
 	b.open[kind] = batch
 	batch.timer = time.AfterFunc(interval, func() {
 		b.mutex.Lock()
@@ -173,21 +188,31 @@ func (s *Service) closeBatch(batch *copyBatch) {
 	delete(s.batcher.open, batch.kind)
 	batch.timer.Stop()
 	s.Member.RecordSmallBlobs(batch.nodes, len(batch.copies)-1)
-	for _, node := range batch.nodes {
-		s.batcher.recordSend(node, time.Now())
-	}
 }
 
 func (s *Service) sendBatch(batch *copyBatch) {
-	for _, node := range batch.nodes {
+	if batch.chain != nil {
+		s.sendChain(batch)
+		return
+	}
+	s.putCopies(batch, batch.nodes, func(bool) {})
+	batch.content.release()
+}
+
+// putCopies sends batch to nodes, and passes each outcome to its write. done must not block.
+func (s *Service) putCopies(batch *copyBatch, nodes []rpc.NodeID, done func(areDurable bool)) {
+	// A batch of one large copy may be slow without a stall.
+	isTimed, addResult := batch.timer != nil, joinResults(len(nodes)*len(batch.copies), done)
+	for _, node := range nodes {
+		if isTimed {
+			s.batcher.recordSend(node, time.Now())
+		}
 		s.Blobs.StartPuts(node, batch.copies, func(index int, incarnation uint64, err error) {
-			if index == 0 {
-				s.batcher.mutex.Lock()
+			if isTimed && index == 0 {
 				s.batcher.recordAnswer(node, time.Now())
-				s.batcher.mutex.Unlock()
 			}
 			batch.outcomes[index] <- copyOutcome{node, incarnation, err}
+			addResult(err == nil)
 		})
 	}
-	batch.content.release()
 }

@@ -37,6 +37,8 @@ type copySet struct {
 	attempted, durable, excluded []rpc.NodeID
 	// proposed holds the copies that a record may name, from the first commit attempt on.
 	proposed []*blobpb.Copy
+	// mayBeStaged makes every later copy provisional: the abort of the staged record may be lost.
+	mayBeStaged bool
 }
 
 // Destination is the key that a hidden object is to be renamed to. Both keys must belong to one shard.

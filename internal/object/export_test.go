@@ -19,5 +19,17 @@ func (s *Service) ForceBatching() {
 // AddToBatch returns the nodes of the batch that small has joined, and a function that waits for one node's answer.
 func (s *Service) AddToBatch(small *blobpb.SmallCopy) (nodes []rpc.NodeID, waitForOutcome func() error) {
 	outcomes := make(chan copyOutcome, maxCopiesInFlight)
-	return s.addToBatch(small, batchKind{copiesPerSite: 1}, outcomes), func() error { return (<-outcomes).err }
+	if batch := s.addToBatch(small, batchKind{copiesPerSite: 1}, outcomes); batch != nil {
+		nodes = batch.nodes
+	}
+	return nodes, func() error { return (<-outcomes).err }
+}
+
+// RunChain sends small to nodes in a chain, and reports whether all copies are attested.
+func (s *Service) RunChain(small *blobpb.SmallCopy, nodes ...rpc.NodeID) (isAttested bool) {
+	batch := &copyBatch{nodes: nodes, chain: s.newChain(nodes), content: allocateBuffer(int64(len(small.Data)))}
+	batch.addCopy(small, make(chan copyOutcome, maxCopiesInFlight))
+	s.sendChain(batch)
+	<-batch.chain.ended
+	return batch.chain.isAttested
 }

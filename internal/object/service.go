@@ -7,7 +7,7 @@
 // shard can prove that they are orphans. So a write that fails at any step
 // needs no cleanup for safety, and its own deletes only return space sooner.
 //
-// A small unconditional write of a new key stages its record while the copies travel, and is
+// A small unconditional write stages its record while the copies travel (chain.go), and is
 // confirmed once both are durable. After any deviation it aborts the staged
 // record and commits as above, under the same ticket.
 //

@@ -47,6 +47,8 @@ type smallStore struct {
 	data     []byte
 	checksum uint64
 	inFlight []rpc.NodeID
+	// chain, if not nil, sends the first copies.
+	chain    *copyChain
 	outcomes chan copyOutcome
 	// nodeErr is the last error that a node returned, and placementErr the current one of placement.
 	nodeErr, placementErr error
@@ -66,10 +68,12 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 		outputSize.Add(int64(len(data)))
 		defer outputSize.Add(-int64(len(data)))
 	}
-	if preferred = c.selectPreferred(preferred); len(c.attempted) > 0 || !store.joinBatch(preferred) {
+	if preferred = c.selectPreferred(preferred); len(c.attempted) > 0 {
 		store.startCopies(preferred)
+	} else {
+		store.startFirstCopies(preferred, staged != nil && c.service.canChainCopies())
 	}
-	staged.start(ctx, store.inFlight)
+	staged.start(ctx, store.chain)
 	firstNodes := c.attempted
 	for {
 		if len(store.inFlight) == 0 && store.placementErr != nil {
@@ -111,41 +115,77 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 	}
 }
 
-// joinBatch reports whether the first copies travel with those of other writes. They cannot if another node is preferred.
-func (s *smallStore) joinBatch(preferred []rpc.NodeID) bool {
-	member := s.service.Member
-	kind := batchKind{member.GetMap().CountCopiesPerSite(s.destination.Bucket.Id), len(preferred) == 1 && preferred[0] == member.GetTransport().Self().ID}
-	if len(preferred) > 0 && !kind.hasLocalCopy {
-		return false
+func (s *smallStore) newCopy() *blobpb.SmallCopy {
+	return &blobpb.SmallCopy{
+		Id: s.ticket.ID, Data: s.data, Checksum: s.checksum, Label: s.getLabel(), IsProvisional: s.mayBeStaged,
 	}
-	nodes := s.service.addToBatch(&blobpb.SmallCopy{Id: s.ticket.ID, Data: s.data, Checksum: s.checksum, Label: s.getLabel()}, kind, s.outcomes)
-	s.inFlight, s.attempted = append(s.inFlight, nodes...), append(s.attempted, nodes...)
-	return nodes != nil
+}
+
+// startFirstCopies sends the copies with those of other writes, unless another node is preferred or the writer is idle.
+func (s *smallStore) startFirstCopies(preferred []rpc.NodeID, isChained bool) {
+	service := s.service
+	kind := batchKind{
+		copiesPerSite: service.Member.GetMap().CountCopiesPerSite(s.destination.Bucket.Id), isChained: isChained,
+		hasLocalCopy: len(preferred) == 1 && preferred[0] == service.Member.GetTransport().Self().ID,
+	}
+	if len(preferred) == 0 || kind.hasLocalCopy {
+		if batch := service.addToBatch(s.newCopy(), kind, s.outcomes); batch != nil {
+			s.recordRequests(batch.nodes)
+			s.chain = batch.chain
+			return
+		}
+	}
+	nodes := s.chooseFurtherNodes(preferred)
+	if isChained {
+		s.chain = service.newChain(nodes)
+	}
+	if s.chain == nil {
+		s.sendCopies(nodes)
+		return
+	}
+	batch := &copyBatch{nodes: nodes, chain: s.chain, content: allocateBuffer(int64(len(s.data)))}
+	batch.addCopy(s.newCopy(), s.outcomes)
+	s.recordRequests(nodes)
+	service.sendChain(batch)
 }
 
 // startCopies sends the blob to preferred, and to the further nodes that a full set needs.
 func (s *smallStore) startCopies(preferred []rpc.NodeID) {
+	s.sendCopies(s.chooseFurtherNodes(preferred))
+}
+
+// chooseFurtherNodes includes preferred. It sets placementErr.
+func (s *smallStore) chooseFurtherNodes(preferred []rpc.NodeID) (nodes []rpc.NodeID) {
 	chosen := slices.Concat(s.durable, preferred)
 	for _, node := range s.inFlight {
 		if !slices.Contains(s.excluded, node) {
 			chosen = append(chosen, node)
 		}
 	}
-	var nodes []rpc.NodeID
 	if nodes, s.placementErr = s.chooseNodes(int64(len(s.data)), chosen); s.placementErr != nil {
-		return
+		return nil
 	}
-	outcomes := s.outcomes
-	for _, node := range append(nodes, preferred...) {
-		if len(s.inFlight) == maxCopiesInFlight {
-			return
-		}
-		s.inFlight = append(s.inFlight, node)
+	nodes = append(nodes, preferred...)
+	for _, node := range nodes {
+		s.service.forgetEndedIncarnation(node)
+	}
+	return nodes[:min(len(nodes), maxCopiesInFlight-len(s.inFlight))]
+}
+
+func (s *smallStore) recordRequests(nodes []rpc.NodeID) {
+	s.inFlight = append(s.inFlight, nodes...)
+	for _, node := range nodes {
 		if !slices.Contains(s.attempted, node) {
 			s.attempted = append(s.attempted, node)
 		}
-		s.service.forgetEndedIncarnation(node)
-		s.service.Blobs.StartPut(node, s.ticket.ID, s.data, s.checksum, s.getLabel(), func(incarnation uint64, err error) {
+	}
+}
+
+func (s *smallStore) sendCopies(nodes []rpc.NodeID) {
+	s.recordRequests(nodes)
+	outcomes, copies := s.outcomes, []*blobpb.SmallCopy{s.newCopy()}
+	for _, node := range nodes {
+		s.service.Blobs.StartPuts(node, copies, func(_ int, incarnation uint64, err error) {
 			outcomes <- copyOutcome{node, incarnation, err}
 		})
 	}

@@ -15,34 +15,31 @@ type stagedWrite struct {
 	writer     *Writer
 	attributes *metadatapb.Attributes
 	// put is set from staging until the write is confirmed or aborted.
-	put          *metadata.StagedPut
-	nodes        []rpc.NodeID
-	incarnations []uint64
-	startTime    time.Time
+	put       *metadata.StagedPut
+	chain     *copyChain
+	startTime time.Time
 }
 
-// start stages the record, if nodes are a full set and each one's incarnation is known.
-// A storage node stages nothing, because its certificate permits no resolution.
-func (s *stagedWrite) start(ctx context.Context, nodes []rpc.NodeID) {
-	if s == nil || !s.writer.copies.service.Member.IsControlPlane() {
+// start stages the record, if chain has a full set of nodes and each one's incarnation is known. chain may be nil.
+func (s *stagedWrite) start(ctx context.Context, chain *copyChain) {
+	if s == nil || chain == nil || slices.Contains(chain.incarnations, 0) {
 		return
 	}
-	w, service := s.writer, s.writer.copies.service
-	s.startTime = time.Now()
-	var complete bool
-	if s.nodes, complete = w.copies.selectBySite(nodes); !complete || len(s.nodes) != len(nodes) {
+	w := s.writer
+	nodes, isComplete := w.copies.selectBySite(chain.nodes)
+	if !isComplete || len(nodes) != len(chain.nodes) {
 		return
 	}
-	s.incarnations = make([]uint64, len(s.nodes))
-	for position, node := range s.nodes {
-		if s.incarnations[position] = service.Blobs.GetIncarnation(node); s.incarnations[position] == 0 {
-			return
-		}
+	s.chain, s.startTime, w.copies.mayBeStaged = chain, time.Now(), true
+	incarnations := make([]uint64, len(nodes))
+	for position, node := range nodes {
+		incarnations[position] = chain.getIncarnation(node)
 	}
-	proposed := w.copies.newBlob(w.digest.Size, w.digest.Checksum, s.nodes)
+	proposed := w.copies.newBlob(w.digest.Size, w.digest.Checksum, nodes)
 	w.recordProposal(proposed)
 	// After an error, the unstaged commit meets the same cause and reports it.
-	s.put, _ = service.Metadata.StagePut(ctx, w.copies.ticket, metadatapb.NewBucketRef(w.copies.bucket), w.newObject(proposed, s.attributes), s.incarnations)
+	s.put, _ = w.copies.service.Metadata.StagePut(ctx, w.copies.ticket, metadatapb.NewBucketRef(w.copies.bucket),
+		w.newObject(proposed, s.attributes), incarnations)
 }
 
 // forgetEndedIncarnation keeps a write from being staged on an incarnation that heartbeats show to have ended. The
@@ -59,7 +56,7 @@ func (s *Service) forgetEndedIncarnation(node rpc.NodeID) {
 
 // recordOutcome aborts unless the named incarnation has acknowledged its copy.
 func (s *stagedWrite) recordOutcome(outcome copyOutcome) {
-	if s != nil && s.put != nil && (outcome.err != nil || outcome.incarnation != s.incarnations[slices.Index(s.nodes, outcome.node)]) {
+	if s != nil && s.put != nil && (outcome.err != nil || outcome.incarnation != s.chain.getIncarnation(outcome.node)) {
 		s.abort()
 	}
 }
@@ -82,7 +79,7 @@ func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
 		return false, nil
 	}
 	// A change of the map can make storeSmall content with some of the named copies.
-	if len(s.writer.copies.durable) != len(s.nodes) {
+	if len(s.writer.copies.durable) != len(s.chain.nodes) || !s.waitForAttestation() {
 		s.abort()
 		return false, nil
 	}
@@ -96,4 +93,14 @@ func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
 	s.put.Finalize()
 	s.put = nil
 	return true, nil
+}
+
+// waitForAttestation reports whether the chain has succeeded within the hedge delay.
+func (s *stagedWrite) waitForAttestation() bool {
+	select {
+	case <-s.chain.ended:
+		return s.chain.isAttested
+	case <-time.After(s.writer.copies.service.storeLatency.getHedgeDelay()):
+		return false
+	}
 }

@@ -55,15 +55,24 @@ func newStagingFixture(t *testing.T) *stagingFixture {
 	return f
 }
 
+func newSmallCopy(id *blobpb.WriteID, content string) *blobpb.SmallCopy {
+	return &blobpb.SmallCopy{Id: id, Data: []byte(content), Checksum: checksum.Compute([]byte(content)), IsProvisional: true}
+}
+
+// storeCopy stores a provisional copy.
 func (f *stagingFixture) storeCopy(name string, id *blobpb.WriteID, content string) (incarnation uint64) {
-	done := make(chan error)
-	f.east.Blobs.StartPut(rpc.ComputeNodeID(name), id, []byte(content), checksum.Compute([]byte(content)), nil, func(acknowledged uint64, err error) {
+	done, copies := make(chan error), []*blobpb.SmallCopy{newSmallCopy(id, content)}
+	f.east.Blobs.StartPuts(rpc.ComputeNodeID(name), copies, func(_ int, acknowledged uint64, err error) {
 		incarnation = acknowledged
 		done <- err
 	})
-
 	require.NoError(f.t, <-done)
 	return incarnation
+}
+
+// runChain stores the copies as the gateway in east does.
+func (f *stagingFixture) runChain(id *blobpb.WriteID, content string) (isAttested bool) {
+	return f.east.RunChain(newSmallCopy(id, content), rpc.ComputeNodeID(westStore), rpc.ComputeNodeID(eastStore))
 }
 
 func (f *stagingFixture) putObject(ctx context.Context, key, content string, condition *metadatapb.Condition) error {
@@ -83,8 +92,18 @@ type abandonedWrite struct {
 	put    *metadata.StagedPut
 }
 
-// startWrite stages content for key, and delivers its copies to receivers only.
+// startWrite stages content for key, and delivers its copies to receivers only. It attests them if both stores get one.
 func (f *stagingFixture) startWrite(key, content string, receivers ...string) abandonedWrite {
+	return f.stageWrite(key, content, func(id *blobpb.WriteID) {
+		if len(receivers) == 2 {
+			require.True(f.t, f.runChain(id, content))
+		} else if len(receivers) == 1 {
+			f.storeCopy(receivers[0], id, content)
+		}
+	})
+}
+
+func (f *stagingFixture) stageWrite(key, content string, storeCopies func(*blobpb.WriteID)) abandonedWrite {
 	ticket, digest := f.east.Metadata.OpenTicket(0), md5.Sum([]byte(content))
 	stored := &blobpb.Blob{Id: ticket.ID, Size: int64(len(content)), Checksum: checksum.Compute([]byte(content))}
 	var incarnations []uint64
@@ -92,9 +111,7 @@ func (f *stagingFixture) startWrite(key, content string, receivers ...string) ab
 		node := rpc.ComputeNodeID(name)
 		stored.Copies, incarnations = append(stored.Copies, &blobpb.Copy{Node: uint32(node), Id: ticket.ID}), append(incarnations, f.east.Blobs.GetIncarnation(node))
 	}
-	for _, name := range receivers {
-		f.storeCopy(name, ticket.ID, content)
-	}
+	storeCopies(ticket.ID)
 	write := abandonedWrite{ticket: ticket, object: &metadatapb.Object{Key: key, Blob: stored, Md5: digest[:]}}
 	var err error
 	write.put, err = f.east.Metadata.StagePut(f.t.Context(), ticket, f.ref, write.object, incarnations)
@@ -300,20 +317,61 @@ func TestCutBetweenDataSitesExposesNoSingleCopy(t *testing.T) {
 	f.requireAbsent(f.west, "key")
 }
 
-func TestSurvivingSiteResolvesAlone(t *testing.T) {
-	f := newStagingFixture(t)
-	f.abandonWrite("confirmed", "new", eastStore, westStore)
-	f.abandonWrite("lost", "new", westStore)
-	// East cannot tell this write from the confirmed one.
-	f.abandonWrite("single", "new", eastStore)
-	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
-	f.requireContent(f.east, "confirmed", "new")
-	f.requireAbsent(f.east, "lost")
-	f.requireContent(f.east, "single", "new")
+func (f *stagingFixture) isolateSite(site string) {
+	sites := []string{clustertest.East, clustertest.West, clustertest.Witness}
+	f.cutLinks(site, slices.DeleteFunc(sites, func(other string) bool { return other == site })...)
+}
 
-	f.Links.SetCuts()
-	f.waitForBothSites("single")
-	f.requireContent(f.west, "single", "new")
+// Each site decides new keys and overwrites alone, and the other site has the same versions when it is alone later.
+func TestSurvivingSiteResolvesAlone(t *testing.T) {
+	for _, sites := range [][]string{bothSites, {clustertest.West, clustertest.East}} {
+		t.Run(sites[0], func(t *testing.T) {
+			f := newStagingFixture(t)
+			writes := map[string][]string{"both": {eastStore, westStore}, "east": {eastStore}, "west": {westStore}, "none": nil}
+			for name := range writes {
+				require.NoError(t, f.putObject(t.Context(), "overwritten/"+name, "old", nil))
+			}
+			for name, receivers := range writes {
+				f.abandonWrite("new/"+name, "new", receivers...)
+				f.abandonWrite("overwritten/"+name, "new", receivers...)
+			}
+			for index, survivor := range sites {
+				f.isolateSite(sites[1-index])
+				service := f.GetGateway(survivor).Objects
+				f.requireContent(service, "new/both", "new")
+				f.requireContent(service, "overwritten/both", "new")
+				for _, name := range []string{"east", "west", "none"} {
+					f.requireAbsent(service, "new/"+name)
+					f.requireContent(service, "overwritten/"+name, "old")
+				}
+				f.Links.SetCuts()
+				f.waitForBothSites("overwritten/both")
+			}
+		})
+	}
+}
+
+// The far copy is sent although the near node is silent. It must not pass for proof that both sites have the bytes.
+func TestChainAttestsNothingWhileOneNodeIsSilent(t *testing.T) {
+	for silent, answering := range map[string]string{eastStore: westStore, westStore: eastStore} {
+		t.Run(silent, func(t *testing.T) {
+			f := newStagingFixture(t)
+			ticket, node := f.east.Metadata.OpenTicket(0), rpc.ComputeNodeID(answering)
+			f.cutLinks("east-gateway-1", silent)
+			require.False(t, f.runChain(ticket.ID, "new"))
+			stored := &blobpb.Copy{Node: uint32(node), Id: ticket.ID}
+			presence := f.east.Blobs.ProbeCopy(t.Context(), stored, f.east.Blobs.GetIncarnation(node), nil)
+			require.Equal(t, blobpb.Presence_PRESENCE_UNATTESTED, presence)
+		})
+	}
+}
+
+func TestChainFailsAfterAProbeHasRefusedItsAttestation(t *testing.T) {
+	f := newStagingFixture(t)
+	ticket, node := f.east.Metadata.OpenTicket(0), rpc.ComputeNodeID(eastStore)
+	incarnation := f.storeCopy(eastStore, ticket.ID, "new")
+	f.east.Blobs.ProbeCopy(t.Context(), &blobpb.Copy{Node: uint32(node), Id: ticket.ID}, incarnation, nil)
+	require.False(t, f.runChain(ticket.ID, "new"))
 }
 
 func TestWriteHedgesASilentNode(t *testing.T) {
@@ -391,36 +449,37 @@ func TestGatewayStagesNoIncarnationThatIsKnownToHaveEnded(t *testing.T) {
 	require.Zero(t, f.east.Blobs.GetIncarnation(node))
 }
 
-// West never receives the new version, and east cannot know that.
-func TestUnverifiedWriteSurvivesTheLossOfItsNode(t *testing.T) {
+// A restarted node has forgotten whether its copy was attested, and west never receives the new version.
+func TestCopyWithoutAttestationDoesNotReplaceAConfirmedVersion(t *testing.T) {
 	f := newStagingFixture(t)
-	f.abandonWrite("key", "new", eastStore)
-	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
-	f.requireContent(f.east, "key", "new")
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	write := f.stageWrite("key", "new", func(id *blobpb.WriteID) {
+		f.storeCopy(eastStore, id, "new")
+		f.KillNode(westStore)
+		f.KillNode("west-storage-2")
+		f.KillNode(eastStore)
+		f.StartNode(eastStore)
+	})
+	require.NoError(t, write.put.Wait(t.Context()))
+	_, err := f.east.GetObject(t.Context(), f.bucket, "key")
+	require.True(t, rpc.IsTransient(err), "error: %v", err)
 	f.KillNode(eastStore)
-	f.Links.SetCuts()
-	f.requireContent(f.west, "key", "new")
+	require.NoError(t, os.RemoveAll(f.GetConfig(eastStore).DataDirectory))
+	for _, name := range []string{eastStore, westStore, "west-storage-2"} {
+		f.StartNode(name)
+	}
+	f.requireContent(f.west, "key", "old")
 }
 
 func TestWriteWithOneCopyIsNotFinalized(t *testing.T) {
 	f := newStagingFixture(t)
 	f.KillNode("east-storage-2")
 	f.abandonWrite("key", "new", eastStore)
-	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
-	_, err := f.east.GetObject(t.Context(), f.bucket, "key")
-	require.True(t, rpc.IsTransient(err), "error: %v", err)
+	f.isolateSite(clustertest.West)
+	f.requireAbsent(f.east, "key")
 	f.KillNode(eastStore)
 	f.Links.SetCuts()
 	f.requireAbsent(f.west, "key")
-}
-
-func TestUnconfirmedWriteDoesNotReplaceAConfirmedVersion(t *testing.T) {
-	f := newStagingFixture(t)
-	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
-	stagingErr := f.startWrite("key", "new", eastStore).put.Wait(t.Context())
-	f.cutLinks(clustertest.West, clustertest.East, clustertest.Witness)
-	f.requireContent(f.east, "key", "old")
-	require.Error(t, stagingErr)
 }
 
 // While westStore is silent, eastStore gives the same answer in both cases, so any verdict would be wrong in one.

@@ -12,6 +12,7 @@ package shard
 // that it fenced were signed no later than the last one that met it, by the same clock.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"math"
@@ -112,20 +113,35 @@ func (m *Machine) recordSigningTime(mutation *metadatapb.Mutation) {
 	}
 }
 
-// mayStageAttempt reports whether no other attempt of mutation's invocation has a fence, or will execute before mutation.
+// mayStageAttempt reports whether no other attempt of mutation's request has executed, or may execute before mutation.
 func (m *Machine) mayStageAttempt(mutation *metadatapb.Mutation) bool {
-	if m.mayBeOvertaken(mutation) {
+	if _, isFenced := m.checkFences(mutation); isFenced || m.mayBeOvertaken(mutation) {
 		return false
 	}
-	invocationID := mutation.Attempt.GetInvocationId()
-	if invocationID == 0 {
-		return true
-	}
 	key, _ := getChangedKey(mutation)
-	_, isFenced := m.checkFences(mutation)
-	return !isFenced && !slices.ContainsFunc(m.pending.queues[key], func(write *pendingWrite) bool {
-		return write.Mutation.Attempt.GetInvocationId() == invocationID
+	earlier, invocationID := m.pending.queues[key], mutation.Attempt.GetInvocationId()
+	hasSameInvocation := func(write *pendingWrite) bool {
+		return invocationID != 0 && write.Mutation.Attempt.GetInvocationId() == invocationID
+	}
+	if !m.HasVersion(format.Version4) {
+		return !slices.ContainsFunc(earlier, hasSameInvocation)
+	}
+	if invocationID != 0 {
+		if _, isApplied := m.findEarlierVersion(mutation); isApplied {
+			return false
+		}
+	}
+	if len(m.holds) > 0 { // A held write is in no queue.
+		earlier = slices.DeleteFunc(slices.Clone(m.pending.writes), func(write *pendingWrite) bool { return write.key != key })
+	}
+	return !slices.ContainsFunc(earlier, func(write *pendingWrite) bool {
+		return hasSameInvocation(write) || hasSameFingerprint(write.Mutation, mutation)
 	})
+}
+
+func hasSameFingerprint(first, second *metadatapb.Mutation) bool {
+	key := makeFingerprintKey(second)
+	return key != nil && bytes.Equal(key, makeFingerprintKey(first))
 }
 
 // mayHaveLostFence reports whether a fence against attempt may have expired.

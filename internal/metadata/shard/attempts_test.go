@@ -306,3 +306,35 @@ func TestRestoreFinalizesAStagedWrite(t *testing.T) {
 	f.resolveStaged(1, metadatapb.Verdict_VERDICT_ABORT)
 	require.EqualValues(t, 1, f.getCurrentSequence())
 }
+
+func TestOverwriteIsStagedFromFormatVersion4(t *testing.T) {
+	for version, expected := range map[uint32]metadatapb.Code{
+		format.Version3: metadatapb.Code_CODE_STAGING_ABORTED, format.Version4: metadatapb.Code_CODE_OK,
+	} {
+		f := newFixtureOfVersion(t, version)
+		require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+		require.Equal(t, expected, f.sendPut(nil, 1, 1))
+		require.EqualValues(t, 1, f.getCurrentSequence())
+	}
+}
+
+// A load balancer can deliver one attempt twice.
+func TestDuplicateOfAnAttemptIsNotStaged(t *testing.T) {
+	f := newAttemptFixture(t)
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1), 1, 1))
+	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(newAttempt(1), 1, 1), "behind the pending one")
+	f.resolveStaged(1, metadatapb.Verdict_VERDICT_FINALIZE)
+	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(newAttempt(1), 1, 1), "over its version")
+}
+
+// The resend is confirmed and has not executed, so it has stored no fingerprint yet.
+func TestDelayedRequestIsNotStagedBehindItsResend(t *testing.T) {
+	f := newAttemptFixture(t)
+	newRequest := func(signedUnixS int64) *metadatapb.Attempt {
+		request := &metadatapb.UnidentifiedRequest{HeaderHash: 1, SignedUnixS: signedUnixS}
+		return &metadatapb.Attempt{DeadlineMs: math.MaxInt64, Unidentified: request}
+	}
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newRequest(startUnixS+5), 1, 1))
+	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
+	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(newRequest(startUnixS), 1, 1))
+}

@@ -65,12 +65,6 @@ func (m *model) redeliverStaged(id writeID, mutation *metadatapb.Mutation) (code
 	return metadatapb.Code_CODE_OK, true
 }
 
-func (m *model) mayReplaceVersion(key string) bool {
-	_, isCurrent := m.objects[key]
-	return isCurrent || slices.ContainsFunc(m.pending, func(write *modelWrite) bool { return write.key == key }) ||
-		slices.ContainsFunc(m.versions[key], func(version modelVersion) bool { return version.versionID == metadatapb.NullVersionID })
-}
-
 func (m *model) stageWrite(id writeID, mutation *metadatapb.Mutation, isHeld bool) metadatapb.Code {
 	object := mutation.GetPutObject().Object
 	m.pending = append(m.pending, &modelWrite{id, object.Key, mutation, isHeld})

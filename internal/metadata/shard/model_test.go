@@ -147,9 +147,6 @@ func (m *model) deliverMutation(mutation *metadatapb.Mutation) metadatapb.Code {
 	switch isHeld := len(m.listBlockers(mutation)) > 0; {
 	case m.isFenced(mutation):
 		return metadatapb.Code_CODE_STALE_BUCKET
-	case isStaged(mutation) && !m.isFormat1 && m.mayReplaceVersion(mutation.GetPutObject().Object.Key):
-		m.stagings[id] = stagingAborted
-		return metadatapb.Code_CODE_STAGING_ABORTED
 	case isStaged(mutation):
 		return m.stageWrite(id, mutation, isHeld)
 	case isHeld:

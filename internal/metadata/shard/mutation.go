@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
-	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -64,7 +63,7 @@ func (m *Machine) applyMutation(commandWriter uint64, isWriterRefused bool, enco
 		return newOutcome(metadatapb.Code_CODE_KEY_RESERVED)
 	}
 	isHeld := m.findYoungestBlocker(mutation) != nil
-	if isStaged(mutation) && (!m.mayStageAttempt(mutation) || m.HasVersion(format.Version3) && m.mayReplaceVersion(mutation, isHeld)) {
+	if isStaged(mutation) && (!m.mayStageAttempt(mutation) || m.isRefusedByVersion3(mutation, isHeld)) {
 		// The writer sends it again unstaged, once its copies are no longer in flight.
 		m.setSequenceState(mutation, sequenceAborted)
 		return newOutcome(metadatapb.Code_CODE_STAGING_ABORTED)

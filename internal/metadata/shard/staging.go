@@ -5,7 +5,7 @@ package shard
 // the readers and pins from that index on wait for it (FindBlockers). Its writer may have confirmed it, so no
 // closed ticket, expired writer or fence drops it; only an abort does.
 //
-// A resolver may have to finalize a staged write whose bytes only one site has. So no write that would replace a version is staged.
+// A staged write may replace a version, because it is finalized only once both sites have had its bytes.
 //
 // A staged write's own copies are never queued as garbage before it executes, because its ticket
 // can still link them unstaged. Those that it leaves behind are collected as orphans.
@@ -14,6 +14,7 @@ import (
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -21,8 +22,11 @@ func isStaged(mutation *metadatapb.Mutation) bool {
 	return len(mutation.GetPutObject().GetIncarnations()) > 0
 }
 
-// mayReplaceVersion reports whether the key of a staged mutation may have a version to replace when that executes.
-func (m *Machine) mayReplaceVersion(mutation *metadatapb.Mutation, isHeld bool) bool {
+// isRefusedByVersion3 is the rule of format version 3, which stages no write that may replace a version.
+func (m *Machine) isRefusedByVersion3(mutation *metadatapb.Mutation, isHeld bool) bool {
+	if !m.HasVersion(format.Version3) || m.HasVersion(format.Version4) {
+		return false
+	}
 	key, _ := getChangedKey(mutation)
 	return m.hasReplaceableVersion(key) || m.hasQueue(mutation) ||
 		isHeld && slices.ContainsFunc(m.pending.writes, func(write *pendingWrite) bool { return write.key == key && !write.Executed })
