@@ -7,6 +7,7 @@ var (
 	shardTests       = PackageTests{"internal/metadata/shard", "."}
 	markTests        = PackageTests{"internal/consensus", "Mark|Confirmed|Outvote"}
 	restoreTests     = PackageTests{"internal/maintenance", "Mark|Restore|RolledBack"}
+	chainTests       = PackageTests{"internal/object", "Chain|SurvivingSite|Attestation"}
 	lostResultsTests = PackageTests{"internal/job/scheduler", "ShardsLack"}
 )
 
@@ -26,6 +27,14 @@ var packageMutants = []Mutant{
 	{Name: "no-first-attempt-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "return !isSuccess || mutation.GetPutObject() == nil", "return false"}}},
 	{Name: "no-fingerprint-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/fingerprints.go", "if m.mayBeOvertaken(mutation) &&", "if false &&"}}},
 	{Name: "no-expired-fence-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "return attempt.SignedUnixS <= m.header", "return false && attempt.SignedUnixS <= m.header"}}},
+
+	{Name: "no-version-check-at-staging", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "m.findEarlierVersion(mutation); isApplied {", "m.findEarlierVersion(mutation); false && isApplied {"}}},
+	{Name: "no-fingerprint-check-at-staging", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "|| hasSameFingerprint(", "|| false && hasSameFingerprint("}}},
+	{Name: "no-provisional-near-copy", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "batch.setProvisional(true)", "batch.setProvisional(false)"}}},
+	{Name: "no-provisional-far-copy", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "batch.setProvisional(!isNearDurable)", "batch.setProvisional(false)"}}},
+	{Name: "early-attestation", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "if isNearDurable && isFarDurable {", "if isNearDurable {"}}},
+	{Name: "no-attestation-refusal", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "addResult(incarnation == chain.incarnations[index])", "addResult(index >= 0)"}}},
+	{Name: "no-attestation-check", Tests: chainTests, Edits: []Edit{{"internal/metadata/resolution.go", " && slices.Contains(presences, blobpb.Presence_PRESENCE_ATTESTED):", ":"}}},
 
 	{Name: "no-mark-collection", Tests: markTests, Edits: []Edit{{"internal/consensus/marks.go", "if !r.group.host.config.RequireMarks ||", "if true ||"}}},
 	{Name: "no-mark-nonce", Tests: markTests, Edits: []Edit{{"internal/consensus/history.go", "case mark.GetNonce() == 0 ||", "case true ||"}}},
