@@ -159,7 +159,9 @@ func (t *Target) timeJobBesideWrites(ctx context.Context, spec *api.JobSpec, run
 	if writeRate == 0 {
 		writeErr <- nil
 	} else {
-		mix := t.newWriteMix(WriteOptions{Load: Load{Rate: writeRate, Warmup: writeWarmup, Duration: 24 * time.Hour}})
+		mix := t.newWriteMix(WriteOptions{
+			Load: Load{Rate: writeRate, Warmup: writeWarmup, Duration: 24 * time.Hour}, OverwriteFraction: DefaultOverwriteFraction,
+		})
 		go func() {
 			err := mix.runLoad(ctx, stop, report, run.putName)
 			if err == nil {

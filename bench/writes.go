@@ -14,19 +14,25 @@ import (
 )
 
 const (
-	directoryCount    = 400
-	overwriteFraction = 0.2
-	deleteFraction    = 0.9
-	deleteInterval    = 50 * time.Millisecond
-	baseSize          = 4 << 10
+	directoryCount = 400
+	deleteFraction = 0.9
+	deleteInterval = 50 * time.Millisecond
+	baseSize       = 4 << 10
 )
 
+// DefaultOverwriteFraction is the share of overwrites in the write mix.
+const DefaultOverwriteFraction = 0.2
+
 // WriteOptions configure the write mix: half of the writes go to one directory
-// and the rest to 400 with Zipf frequencies, and 20% overwrite a key.
+// and the rest to 400 with Zipf frequencies.
 type WriteOptions struct {
 	Load
 	// Size is the size of every object. If it is zero, 80% have 4 KiB, 19% up to 64 KiB and 1% up to 1 MiB.
 	Size int
+	// OverwriteFraction is the share of the writes that replace a random key. It is lower while that key is being written.
+	OverwriteFraction float64
+	// IsVersioned enables the bucket's versioning first.
+	IsVersioned bool
 	// DeleteAfter, if set, is the age at which DeleteObjects removes 90% of the keys.
 	DeleteAfter time.Duration
 	// JobRate is the jobs per second that are submitted on the hot directory. Each one is cancelled once it has its snapshot.
@@ -73,6 +79,11 @@ func (t *Target) newWriteMix(options WriteOptions) *writeMix {
 // RunWrites runs the write mix and then reads every key back.
 func (t *Target) RunWrites(ctx context.Context, options WriteOptions) (*Report, error) {
 	report, mix := t.newReport("write"), t.newWriteMix(options)
+	if options.IsVersioned {
+		if err := t.getClient(0).SetVersioning(ctx, t.bucket, client.VersioningEnabled); err != nil {
+			return nil, err
+		}
+	}
 	if err := t.waitForStart(ctx, "start", options.Warmup); err != nil {
 		return nil, err
 	}
@@ -145,7 +156,8 @@ func (m *writeMix) chooseWrite() (*keyState, version) {
 	default:
 		next.size = drawLogUniform(m.random, 64<<10, 1<<20)
 	}
-	if candidates := m.keys[m.expiredCount:]; len(candidates) > 0 && m.random.Float64() < overwriteFraction {
+	candidates := m.keys[m.expiredCount:]
+	if len(candidates) > 0 && m.random.Float64() < m.options.OverwriteFraction {
 		if state := candidates[m.random.IntN(len(candidates))]; !state.busy {
 			state.busy = true
 			return state, next

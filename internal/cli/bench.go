@@ -57,6 +57,9 @@ func newBenchWriteCommand() *cobra.Command {
 	})
 	addLoadFlags(command, &options.Load)
 	command.Flags().IntVar(&options.Size, "size", 0, "bytes in every object (default: the mix of 4 KiB to 1 MiB)")
+	command.Flags().Float64Var(&options.OverwriteFraction, "overwrite-fraction", bench.DefaultOverwriteFraction,
+		"share of the writes that replace a key")
+	command.Flags().BoolVar(&options.IsVersioned, "versioned", false, "enable the bucket's versioning")
 	command.Flags().DurationVar(&options.DeleteAfter, "delete-after", 0, "delete 90% of the keys at this age")
 	command.Flags().Float64Var(&options.JobRate, "job-rate", 0, "jobs per second to submit on the hot directory, and cancel once they have their snapshots")
 	return command
