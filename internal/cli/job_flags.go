@@ -29,10 +29,12 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.SortFlags = false
 	// Function flags run in command-line order, which is the order of the phases.
 	flags.Func("map", "add a phase that runs `CMD` on each input", func(text string) error { return f.addPhase(api.Map, text) })
+	flags.Func("worker", "add a map phase in which one process of `CMD` serves many inputs, each given as a JSON line",
+		func(text string) error { return f.addPhase(api.Worker, text) })
 	flags.Func("reduce", "add a phase that runs `CMD` on the previous phase's outputs, concatenated", func(text string) error { return f.addPhase(api.Reduce, text) })
 	flags.Func("reducers", "run the preceding --reduce as `N` tasks, partitioned by each line's text before the first tab", f.setReducerCount)
 	flags.Func("reduce-files", "add a phase that runs `CMD` once over the previous phase's files, or the inputs, in $MOBULA_INPUT_DIR", func(text string) error { return f.addPhase(api.ReduceFiles, text) })
-	markRepeatable(flags, "map", "reduce", "reducers", "reduce-files")
+	markRepeatable(flags, "map", "worker", "reduce", "reducers", "reduce-files")
 	flags.Func("join", "`MODE` bytes joins a single reducer's pieces, the outputs of --split and the printed outputs exactly; "+
 		"text adds a newline to text that lacks its last one (default: text, unless the pieces could be binary)", newJoinParser(&f.spec.Join))
 	flags.StringArrayVar(&f.inputLists, "inputs-from", nil, "read one literal object URL per line from `FILE`, or from stdin for -")
@@ -92,7 +94,7 @@ func (f *jobFlags) setReducerCount(text string) error {
 		return err
 	}
 	for index, phase := range slices.Backward(f.spec.Phases) {
-		if phase.Type == api.Map {
+		if phase.Type.IsMap() {
 			continue
 		}
 		if phase.Type == api.ReduceFiles {
@@ -143,7 +145,7 @@ func (f *jobFlags) validate(inputs []string) error {
 
 func (f *jobFlags) validateCombination() error {
 	spec := &f.spec
-	startsWithReduce := len(spec.Phases) > 0 && spec.Phases[0].Type != api.Map
+	startsWithReduce := len(spec.Phases) > 0 && !spec.Phases[0].Type.IsMap()
 	switch {
 	case spec.Overwrite && spec.Publish == "":
 		return usageErrorf("--overwrite requires --publish")

@@ -139,6 +139,9 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 		if len(j.queue) == 0 || a.launchLimit > 0 && j.launchSlotCount >= a.launchLimit && j.isPaced() {
 			continue
 		}
+		if a.waitsForWorker(j) {
+			continue
+		}
 		if a.precedes(j, first) {
 			first = j
 		}

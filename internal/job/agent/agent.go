@@ -201,6 +201,7 @@ func (a *Agent) admitAttempt() *attempt {
 	j.started = append(j.started, t.id)
 	t.followers = a.takeFollowers(t)
 	a.acquireLaunchSlot(t)
+	a.acquireWorkerSlot(t)
 	a.scheduleResponse(j)
 	return t
 }
@@ -209,6 +210,7 @@ func (a *Agent) admitAttempt() *attempt {
 func (a *Agent) releaseSlot(t *attempt) {
 	a.allocator.release(t.job, t.charge)
 	t.releaseLaunchSlot()
+	t.releaseWorkerSlot()
 	if t.duration > 0 {
 		t.job.recordDuration(t.duration)
 	}

@@ -81,9 +81,15 @@ func (a *Agent) runBatch(leader *attempt) {
 
 func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult, isDeclined bool, duration time.Duration) {
 	j, ctx, key := members[0].job, members[0].ctx, members[0].getSandboxKey(0)
-	box, err := a.acquireSandbox(ctx, j, key)
-	if err != nil {
-		return nil, true, 0
+	var box *sandbox.Sandbox
+	var err error
+	if key.worker != nil {
+		box = a.sandboxes.takeWorker(j, key)
+	} else {
+		box, err = a.acquireSandbox(ctx, j, key)
+	}
+	if box == nil || err != nil {
+		return nil, err != nil, 0
 	}
 	start, buffer := time.Now(), batchBuffers.Get().(*batchBuffer)
 	defer batchBuffers.Put(buffer)

@@ -193,6 +193,9 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 		e.attempt.batchResult = nil
 		e.addReport(&result.Report)
 		e.stderr.Write(result.Stderr)
+		if result.Failure != nil {
+			return convertTaskError(result.Failure, e.attempt.getSandboxKey(0)), nil
+		}
 		_, err := output.Write(result.Stdout)
 		return nil, err
 	}
@@ -331,7 +334,11 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (*jobpb.Fai
 		}
 		next.ObservesStdin = j.observesStdin.Load()
 		key := e.attempt.getSandboxKey(stage.FirstPhase + uint32(index))
-		taskError, err := e.runCommand(key, next)
+		runCommand := e.runCommand
+		if key.worker != nil {
+			runCommand = e.runWorkerCommand
+		}
+		taskError, err := runCommand(key, next)
 		if errors.Is(err, sandbox.ErrUnknownStdinReaders) {
 			j.observesStdin.Store(true)
 			err = replacementError{proto.CloneOf(&e.attempt.task)}

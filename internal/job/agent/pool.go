@@ -26,17 +26,24 @@ type sandboxKey struct {
 	limits sandbox.Limits
 	// image is one of the plan's. It has no digest for the host.
 	image *clusterpb.Image
+	// worker is nil, and workerPhase zero, unless the sandbox runs the worker of that phase.
+	worker      *workerStage
+	workerPhase uint32
 }
 
 // getSandboxKey describes the sandbox for one of the attempt's phases, or for jobplan.InitPhase.
 func (t *attempt) getSandboxKey(phase uint32) sandboxKey {
 	limits := jobplan.GetPhaseLimits(t.job.plan, phase, t.task.RaisedMemoryBytes)
-	return sandboxKey{image: jobplan.GetPhaseImage(t.job.plan, phase), limits: sandbox.Limits{
+	key := sandboxKey{image: jobplan.GetPhaseImage(t.job.plan, phase), limits: sandbox.Limits{
 		CPU:         float64(cmp.Or(limits.GetMillicores(), jobplan.DefaultMillicores)) / 1000,
 		MemoryBytes: int64(jobplan.GetMemoryLimit(limits)),
 		DiskBytes:   int64(cmp.Or(limits.GetDiskBytes(), jobplan.DefaultDiskBytes)),
 		Timeout:     cmp.Or(time.Duration(limits.GetTimeoutMs())*time.Millisecond, jobplan.DefaultTimeout),
 	}}
+	if key.worker = t.findWorker(phase); key.worker != nil {
+		key.workerPhase = phase
+	}
+	return key
 }
 
 type idleSandbox struct {
@@ -123,7 +130,7 @@ func (a *Agent) newSandboxSpec(j *jobState, key sandboxKey) (sandbox.Spec, error
 	assets, err := a.getAssets(j)
 	return sandbox.Spec{
 		JobID: j.plan.Id, Root: root, Assets: assets, Environment: j.plan.Environment, HasTerminal: j.shell != nil,
-		AllowsDamagedInputs: j.plan.AllowDamagedInputs, Limits: key.limits,
+		AllowsDamagedInputs: j.plan.AllowDamagedInputs, Limits: key.limits, Worker: key.worker != nil,
 	}, err
 }
 

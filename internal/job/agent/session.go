@@ -53,10 +53,11 @@ type attempt struct {
 	startedAt time.Time
 	// launchSlotTimer is set while the attempt holds a launch slot.
 	launchSlotTimer *time.Timer
+	hasWorkerSlot   bool
 	// setupDuration is the wait for a sandbox, which says nothing of the job's later tasks. After a batch it is negative: the attempt's share of that.
 	setupDuration time.Duration
 
-	// followers are the queued attempts that run in one batch with this one. batchResult is set for each that has succeeded there.
+	// followers are the queued attempts that run in one batch with this one. batchResult is set for each that has a result from there.
 	followers   []*attempt
 	batchResult *sandbox.BatchResult
 
@@ -116,7 +117,8 @@ type jobState struct {
 	waiting          string
 	waitingSince     time.Time
 
-	verifier verifier
+	verifier     verifier
+	workerStages map[uint32]*workerStage
 
 	// batchPause is the number of attempts that start alone before the next batch.
 	batchPause int
@@ -202,7 +204,7 @@ func (j *jobState) reportOutcome(t *attempt) {
 }
 
 func (a *Agent) addJob(plan *jobpb.Plan) *jobState {
-	j := &jobState{plan: plan, detached: map[string]*attempt{}}
+	j := &jobState{plan: plan, detached: map[string]*attempt{}, workerStages: newWorkerStages(plan)}
 	j.ctx, j.cancel = context.WithCancel(a.ctx)
 	j.responseTimer = time.AfterFunc(heartbeatInterval, func() {
 		a.mutex.Lock()

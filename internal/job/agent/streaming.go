@@ -37,7 +37,7 @@ func (e *execution) streamInput(task *sandbox.Task) (isStreamed bool) {
 	source := pinned.Object.Blob
 	id := e.agent.findLocalCopy(source)
 	if source.GetSize() <= blob.MaxSmallSize || id == nil || e.attempt.isRemote || j.shell != nil || j.opensInputFile.Load() ||
-		!shell.ReadsStdinOnce(command) {
+		e.attempt.findWorker(0) != nil || !shell.ReadsStdinOnce(command) {
 		return false
 	}
 	stream, err := e.agent.config.Store.OpenStream(id)

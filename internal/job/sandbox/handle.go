@@ -54,7 +54,7 @@ type runnerHandle struct {
 	affinityListener *os.File
 
 	command string
-	// onWorkerStart is WorkerSpec.OnStart.
+	// onWorkerStart is that of the current Task.
 	onWorkerStart func(time.Duration)
 }
 

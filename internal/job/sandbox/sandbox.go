@@ -61,8 +61,8 @@ type Spec struct {
 	AllowsDamagedInputs bool
 	// HasTerminal adds /dev/tty, for a Shell with a terminal.
 	HasTerminal bool
-	// Worker, if set, makes the command a worker. All tasks then have the same Command, and no Stdin or Shell.
-	Worker *WorkerSpec
+	// Worker is set if the command is a worker. All tasks then have the same Command, and no Stdin or Shell.
+	Worker WorkerMode
 	// keepsPriority omits SCHED_IDLE.
 	keepsPriority bool
 }
@@ -91,6 +91,8 @@ type Task struct {
 	// Report, if set, is filled in. Its files are moved to FileDirectory, on the manager's file system, or discarded if that is empty.
 	Report        *Report
 	FileDirectory string
+	// OnWorkerStart is called when a new worker has read this task. A sandbox with a worker requires it.
+	OnWorkerStart func(startDuration time.Duration)
 	// Shell, if set, replaces Command, Stdin and Stdout.
 	Shell *Shell
 }
@@ -219,9 +221,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		}
 		request.Command, runner.command = []byte(task.Command), task.Command
 	}
-	if request.IsWorker = s.spec.Worker != nil && !request.IsInit; request.IsWorker {
-		runner.onWorkerStart = s.spec.Worker.OnStart
-	}
+	request.IsWorker, runner.onWorkerStart = bool(s.spec.Worker) && !request.IsInit, task.OnWorkerStart
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
 	}

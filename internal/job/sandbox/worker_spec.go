@@ -3,20 +3,18 @@ package sandbox
 import (
 	"context"
 	"strings"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
-// WorkerSpec is the node's side of a sandbox whose command is a worker. See worker.go for the runner's.
-type WorkerSpec struct {
-	// OnStart is called during RunTask, when a new worker has read its first task.
-	OnStart func(startDuration time.Duration)
-}
+// This is the node's side of a sandbox whose command is a worker. See worker.go for the runner's.
 
-// adaptNames removes what normalizeNames has left of a character, since JSON cannot hold it. w may be nil.
-func (w *WorkerSpec) adaptNames(files []File) {
-	for index := 0; w != nil && index < len(files); index++ {
+// WorkerMode says whether a sandbox's command is a worker.
+type WorkerMode bool
+
+// adaptNames removes what normalizeNames has left of a character, since JSON cannot hold it.
+func (isWorker WorkerMode) adaptNames(files []File) {
+	for index := 0; bool(isWorker) && index < len(files); index++ {
 		files[index].Name = strings.ToValidUTF8(files[index].Name, "")
 	}
 }

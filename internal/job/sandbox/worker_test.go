@@ -43,7 +43,7 @@ type testWorker struct {
 
 func (f *fixture) newWorker(spec Spec) *testWorker {
 	w := &testWorker{command: workerCommand}
-	spec.Worker = &WorkerSpec{OnStart: func(time.Duration) { w.startCount++ }}
+	spec.Worker = true
 	spec.Assets = append(spec.Assets, File{Name: "worker.py", Data: []byte(scriptedWorker)})
 	w.testSandbox = f.newSandbox(spec)
 	w.requirePrograms("python3")
@@ -56,6 +56,7 @@ func (w *testWorker) runAlone(code string, input File) (result BatchResult) {
 	var stderr bytes.Buffer
 	task := Task{Command: w.command, Input: &input, InputURL: "s3://b/" + code, Stderr: &stderr}
 	task.Report, task.FileDirectory = &result.Report, w.fixture.directory
+	task.OnWorkerStart = func(time.Duration) { w.startCount++ }
 	stdout, failure := w.runTask(task)
 	result.Failure, result.Stdout, result.Stderr = failure, []byte(stdout), stderr.Bytes()
 	return result

@@ -43,6 +43,9 @@ func computeMapDigest(plan *jobpb.Plan) []byte {
 			others = append(others, fmt.Sprintf("image of phase %d %s", phase, digest))
 		}
 	}
+	for _, index := range plan.Stages[0].WorkerIndexes {
+		others = append(others, fmt.Sprint("worker ", index))
+	}
 	if plan.PieceSize > 0 {
 		others = append(others, fmt.Sprintf("joins bytes %t", plan.JoinsBytes))
 	}

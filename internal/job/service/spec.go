@@ -1,6 +1,7 @@
 package service
 
 import (
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -92,18 +93,21 @@ func parsePhases(phases []api.Phase) ([]*jobpb.Stage, error) {
 			return nil, rpc.Errorf(rpc.Invalid, "phase %d: %w", index, err)
 		}
 		switch {
-		case phase.Type != api.Map && phase.Type != api.Reduce && phase.Type != api.ReduceFiles:
-			return nil, rpc.Errorf(rpc.Invalid, "phase %d: type %q is neither map nor reduce nor reduce-files", index, phase.Type)
+		case !phase.Type.IsMap() && phase.Type != api.Reduce && phase.Type != api.ReduceFiles:
+			return nil, rpc.Errorf(rpc.Invalid, "phase %d: type %q is not map, worker, reduce or reduce-files", index, phase.Type)
 		case phase.Type == api.ReduceFiles && phase.ReducerCount > 1:
 			return nil, rpc.Errorf(rpc.Invalid, "phase %d: a reduce-files phase has one reducer, because files are not partitioned", index)
-		case phase.Type == api.Map && phase.ReducerCount != 0:
+		case phase.Type.IsMap() && phase.ReducerCount != 0:
 			return nil, rpc.Errorf(rpc.Invalid, "phase %d: a map phase has no reducer count", index)
 		case phase.ReducerCount < 0 || phase.ReducerCount > maxReducerCount:
 			return nil, rpc.Errorf(rpc.Invalid, "phase %d: reducer count %d is outside 1 to %d", index, phase.ReducerCount, maxReducerCount)
-		case phase.Type != api.Map:
+		case !phase.Type.IsMap():
 			stages = append(stages, &jobpb.Stage{FirstPhase: uint32(index), ReducerCount: uint32(max(1, phase.ReducerCount)), ReadsFiles: phase.Type == api.ReduceFiles})
 		}
 		stage := stages[len(stages)-1]
+		if phase.Type == api.Worker {
+			stage.WorkerIndexes = append(stage.WorkerIndexes, uint32(len(stage.Commands)))
+		}
 		stage.Commands = append(stage.Commands, phase.Command)
 	}
 	return stages, nil
@@ -129,6 +133,9 @@ func listPhases(stages []*jobpb.Stage) []api.Phase {
 	for _, stage := range stages {
 		for index, command := range stage.Commands {
 			phase := api.Phase{Type: api.Map, Command: command}
+			if slices.Contains(stage.WorkerIndexes, uint32(index)) {
+				phase.Type = api.Worker
+			}
 			if index == 0 && stage.ReducerCount > 0 {
 				phase.Type, phase.ReducerCount = api.Reduce, int(stage.ReducerCount)
 			}

@@ -11,14 +11,15 @@ const stateTones = { running: "accent", succeeded: "good", failed: "bad" };
 const createStateBadge = (job) => (job.waiting ? createBadge("warn", "waiting") : createBadge(stateTones[job.state] ?? "neutral", job.state));
 const formatJobDuration = (job) => formatDuration(((job.ended_at ? new Date(job.ended_at) : getGatewayTime()) - new Date(job.submitted_at)) / 1000);
 const formatSubmission = (job) => new Date(job.submitted_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-const countReducers = (job) => sumValues(job.phases, (phase) => (phase.type === "map" ? 0 : phase.reducer_count || 1));
+const isMap = ({ type }) => type === "map" || type === "worker";
+const countReducers = (job) => sumValues(job.phases, (phase) => (isMap(phase) ? 0 : phase.reducer_count || 1));
 const countFailures = (job) => job.failed_count + (job.failed_reducer_count ?? 0);
 
 // createProgress returns a bar for the inputs, and one for the reduce tasks if there are any.
 function createProgress(job) {
   const reducerCount = countReducers(job), failedCount = job.failed_reducer_count ?? 0;
   const endedCount = job.state === "succeeded" ? reducerCount : job.ended_reducer_count ?? 0;
-  const isReducing = job.state === "running" && job.phases[job.current_phase].type !== "map";
+  const isReducing = job.state === "running" && !isMap(job.phases[job.current_phase]);
   return [
     createBar(job.input_count, ["good", job.succeeded_count], ["bad", job.failed_count]),
     createNote(`${formatCount(job.succeeded_count + job.failed_count)} of ${formatCount(job.input_count)} inputs`),
@@ -87,7 +88,7 @@ async function renderFailures(credentials, route, job) {
 // The maps that follow current_phase run together with it.
 function isCurrentPhase(job, phase) {
   const index = job.phases.indexOf(phase);
-  return job.state === "running" && index >= job.current_phase && job.phases.slice(job.current_phase + 1, index + 1).every(({ type }) => type === "map");
+  return job.state === "running" && index >= job.current_phase && job.phases.slice(job.current_phase + 1, index + 1).every(isMap);
 }
 
 export async function renderJob(credentials, route, id) {
