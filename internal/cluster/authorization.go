@@ -18,7 +18,7 @@ func IsControlPlane(roles []clusterpb.Role) bool {
 func (m *Member) IsControlPlane() bool { return IsControlPlane(m.self.Roles) }
 
 // stagedFilePattern matches JOB/STAGE/files/ID.
-var stagedFilePattern = regexp.MustCompile(`^[^/]+/[0-9]+/files/[^/]+$`)
+var stagedFilePattern = regexp.MustCompile(`^[^/]+/[0-9]+/files/[^/-]+$`)
 
 // IsStagedFile reports whether a key is that of a file which a task has written. No other object is open to storage
 // nodes.

@@ -24,14 +24,43 @@ var errKeyReserved = rpc.Errorf(rpc.NotReady, "a job is publishing a file under 
 // It is idempotent.
 // The error of the whole is ErrJobRevision for a fenced epoch, ErrJobRestored, ErrJobClosed or ErrStaleBucket.
 //
-// rejections has an element for each file: nil, ErrNoSuchKey if its staged object is absent,
-// or another error if a later request may succeed.
+// rejections has an element for each file: nil; ErrNoSuchKey or ErrStalePlacement if it has no staged object and cannot
+// get one; or another error if a later request may succeed.
 func (c *Client) ReserveFiles(
 	ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch,
 ) (rejections []error, err error) {
-	return c.applyFileBatch(ctx, bucket.Id, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
+	newMutation := func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: part}}
-	})
+	}
+	for clusterMap, isMapFresh := c.member.GetMap(), false; ; isMapFresh = true {
+		for _, file := range batch.Files {
+			file.PlacementEpoch = computeCopiesEpoch(clusterMap, bucket.Id, file.Blob.GetCopies())
+		}
+		rejections, err = c.applyFileBatch(ctx, bucket.Id, batch, newMutation)
+		if isMapFresh || !slices.Contains(rejections, ErrStalePlacement) {
+			return rejections, err
+		}
+		if clusterMap, err = c.member.RefreshMap(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// ExportWriters returns what another client needs to decide the open tickets, with one report for each shard.
+func (c *Client) ExportWriters(tickets []*Ticket) (reports []*metadatapb.WriterReport, _ error) {
+	for _, t := range tickets {
+		isOwnReport := func(report *metadatapb.WriterReport) bool {
+			return report.Shard == t.ID.Shard && report.Writer == t.ID.Writer
+		}
+		if !slices.ContainsFunc(reports, isOwnReport) {
+			progress, err := c.exportProgress(t)
+			if err != nil {
+				return nil, err
+			}
+			reports = append(reports, &metadatapb.WriterReport{Shard: t.ID.Shard, Writer: t.ID.Writer, Progress: progress})
+		}
+	}
+	return reports, nil
 }
 
 // LinkFiles makes each reserved file the current version of its key, unless an earlier call has.
@@ -79,11 +108,14 @@ func (c *Client) applyFileBatch(
 ) (rejections []error, err error) {
 	getShard := func(file *metadatapb.StagedFile) uint32 { return c.ComputeShard(bucketID, file.Key) }
 	applyPart := func(ctx context.Context, shardID uint32, files []*metadatapb.StagedFile) ([]error, error) {
+		writers := slices.DeleteFunc(slices.Clone(batch.Writers), func(report *metadatapb.WriterReport) bool {
+			return report.Shard != shardID
+		})
 		mutation := newMutation(&metadatapb.FileBatch{
 			JobId: batch.JobId, Phase: batch.Phase, Epoch: batch.Epoch, Files: files,
 			StagingBucketId: batch.StagingBucketId, StagingPrefix: batch.StagingPrefix,
 			WaitsForHolds: batch.WaitsForHolds, MinCopyCount: batch.MinCopyCount,
-			DeletesStagedObjects: batch.DeletesStagedObjects,
+			DeletesStagedObjects: batch.DeletesStagedObjects, Writers: writers,
 		})
 		// The reservation pays for the link too, because writes and snapshots wait for that.
 		if mutation.GetReserveFiles() != nil {

@@ -35,18 +35,24 @@ func NewInlineBlob(shardID uint32, data []byte) *blobpb.Blob {
 
 // ExportTicket adds to result what another client needs to link its blob, which belongs to the open ticket. That
 // replaces the writer's own next report, so a node whose results travel through a committer sends the shard nothing.
-func (c *Client) ExportTicket(t *Ticket, bucketID uint64, result *metadatapb.NewResult) error {
+func (c *Client) ExportTicket(t *Ticket, bucketID uint64, result *metadatapb.NewResult) (err error) {
+	result.Node = uint32(c.transport.Self().ID)
+	result.PlacementEpoch = computeCopiesEpoch(c.member.GetMap(), bucketID, result.Blob.Copies)
+	result.Progress, err = c.exportProgress(t)
+	return err
+}
+
+// exportProgress returns the report of the writer of an open ticket, and postpones the writer's own.
+func (c *Client) exportProgress(t *Ticket) (*metadatapb.Progress, error) {
 	id, progress := t.writer.getProgress()
 	if id != t.ID.Writer {
-		return ErrTicketExpired
+		return nil, ErrTicketExpired
 	}
-	result.Progress, result.Node = progress, uint32(c.transport.Self().ID)
-	result.PlacementEpoch = computeCopiesEpoch(c.member.GetMap(), bucketID, result.Blob.Copies)
 	t.writer.mutex.Lock()
 	defer t.writer.mutex.Unlock()
 	// All nodes of a job fall idle together, and each then reports to each shard. So a large cluster spreads those reports.
 	t.writer.idleTickCount = -rand.IntN(1 + len(c.member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))/idleReportsPerTick)
-	return nil
+	return progress, nil
 }
 
 // CheckWriter follows the rejection of an exported ticket. It reports to the shard in the background, and the reply replaces an expired writer.

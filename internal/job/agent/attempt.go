@@ -44,11 +44,11 @@ func (a *Agent) runAttempt(t *attempt) (next *attempt) {
 
 // concludeAttempt returns outcome, or the one that reports err, and releases what that does not need.
 func (a *Agent) concludeAttempt(t *attempt, outcome *jobpb.Outcome, err error) *jobpb.Outcome {
-	if len(t.stagedFiles) > 0 && (err != nil || !outcome.HasFiles) {
+	if err != nil || !outcome.HasFiles {
 		a.discardStagedFiles(t)
 	}
 	if err == nil {
-		outcome.IsRetained = t.output.writer != nil || t.duration >= retentionThreshold
+		outcome.IsRetained = t.output.hasTickets() || t.duration >= retentionThreshold
 		return outcome
 	}
 	t.output.close()
@@ -94,7 +94,11 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 	} else if err := a.storeOutput(t, &output); err != nil {
 		return nil, err
 	}
-	return jobresult.NewOutcome(t.job.plan, &t.task, result, &output)
+	outcome, err := jobresult.NewOutcome(t.job.plan, &t.task, result, &output)
+	if err == nil && !t.output.files.IsEmpty() {
+		outcome.UnlinkedFiles, err = t.output.files.Encode(a.config.Objects)
+	}
+	return outcome, err
 }
 
 // markFinished records the attempt's duration, once its commands have ended.

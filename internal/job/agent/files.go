@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
@@ -32,6 +33,9 @@ const (
 const workFilesNote = "mobula: the task printed nothing and left files only in its working directory, which is discarded; write them to $MOBULA_OUTPUT_DIR\n"
 
 func transferFiles(ctx context.Context, count int, transfer func(ctx context.Context, index int) error) error {
+	if count == 1 {
+		return cmp.Or(transfer(ctx, 0), context.Cause(ctx))
+	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxFileTransferCount)
 	for index := 0; index < count && groupContext.Err() == nil; index++ {
@@ -46,17 +50,20 @@ func (e *execution) addReport(report *sandbox.Report) {
 	e.peakMemoryBytes, e.stderrSize = max(e.peakMemoryBytes, report.PeakMemoryBytes), e.stderrSize+report.StderrSize
 	e.leftWorkFiles, e.fileSize = report.LeftWorkFiles, e.fileSize+report.FileSize
 	for _, file := range report.Files {
-		e.files = append(e.files, file)
-		e.cleanups = append(e.cleanups, func() { _ = os.Remove(file.Path) })
+		if e.files = append(e.files, file); file.Path != "" {
+			e.cleanups = append(e.cleanups, func() { _ = os.Remove(file.Path) })
+		}
 	}
 }
 
 // recordFileChecksums extends fileChecksums to the files of the command that has just ended.
 func (e *execution) recordFileChecksums() error {
 	for _, file := range e.files[len(e.fileChecksums):] {
-		var writer checksumWriter
-		if err := copyFile(file, contextWriter{e.attempt.ctx, &writer}); err != nil {
-			return err
+		writer := checksumWriter{sum: checksum.Compute(file.Data)}
+		if file.Path != "" {
+			if err := copyFile(file, contextWriter{e.attempt.ctx, &writer}); err != nil {
+				return err
+			}
 		}
 		e.fileChecksums = append(e.fileChecksums, writer.sum)
 	}
@@ -88,19 +95,26 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	if e.piece == nil && e.fileSize <= maxDetachedSize {
 		<-e.agent.joinStoreBatch(t, e.fileSize)
 	}
+	store, isStaged := t.output.files.StoreFile, e.piece != nil || publish.KeepsFilesHidden(e.plan, t.task.Stage)
+	if isStaged {
+		store = publish.StageFile
+	}
 	files := make([]*jobpb.OutputFile, len(e.files))
 	err := transferFiles(t.ctx, len(files), func(ctx context.Context, index int) (err error) {
 		file := e.files[index]
 		stage := func(content *io.SectionReader) (*jobpb.OutputFile, error) {
-			return publish.StageFile(ctx, e.agent.config.Objects, e.plan, &t.task, file.Name, content)
+			return store(ctx, e.agent.config.Objects, e.plan, &t.task, file.Name, content)
 		}
 		files[index], err = e.agent.stageFile(ctx, t.job, file, e.fileChecksums[index], stage)
 		return err
 	})
-	if t.stagedFiles = append(files, t.stagedFiles...); err != nil {
+	if files = append(files, t.stagedFiles...); isStaged {
+		t.stagedFiles = files
+	}
+	if err != nil {
 		return err
 	}
-	result.Files = t.stagedFiles
+	result.Files = files
 	slices.SortFunc(result.Files, func(first, second *jobpb.OutputFile) int { return cmp.Compare(first.Name, second.Name) })
 	return nil
 }
@@ -144,6 +158,9 @@ func (a *Agent) retryStore(ctx context.Context, j *jobState, store func() error)
 // discardStagedFiles deletes the files of an attempt whose outcome does not list them, so that no scheduler can commit them.
 // After an error the rest is left to job.SweepIntermediates.
 func (a *Agent) discardStagedFiles(t *attempt) {
+	if t.output.files.Discard(); len(t.stagedFiles) == 0 {
+		return
+	}
 	_ = transferFiles(a.ctx, len(t.stagedFiles), func(ctx context.Context, index int) error {
 		if t.stagedFiles[index].GetStagedId() == "" {
 			return nil

@@ -9,6 +9,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -35,6 +36,8 @@ type taskOutput struct {
 	attempt *attempt
 	inline  []byte
 	writer  *object.Writer
+	// files are the attempt's named files, except those that it has staged.
+	files publish.UnlinkedFiles
 }
 
 func (o *taskOutput) Write(data []byte) (int, error) {
@@ -64,9 +67,12 @@ func (o *taskOutput) ReadFrom(reader io.Reader) (total int64, err error) {
 	return total + count, err
 }
 
-// close ends the output's ticket, after which its copies cannot be linked.
+// hasTickets reports whether the attempt must be retained until its commit.
+func (o *taskOutput) hasTickets() bool { return o.writer != nil || !o.files.IsEmpty() }
+
+// close ends the tickets, after which the copies cannot be linked.
 func (o *taskOutput) close() {
-	if o.writer != nil {
+	if o.files.Close(); o.writer != nil {
 		o.writer.Close()
 		o.writer = nil
 	}
@@ -102,12 +108,22 @@ func (a *Agent) reportWaiting(j *jobState, cause error) {
 	j.waiting, j.waitingSince = fmt.Sprintf("node %s cannot commit an output: %v", a.self.Name, cause), time.Now()
 }
 
+var closedChannel = func() chan struct{} {
+	closed := make(chan struct{})
+	close(closed)
+	return closed
+}()
+
 // joinStoreBatch moves a running attempt, which buffers bufferedSize bytes, to the storing state. It returns a
 // channel that is closed when the store is to start: at once, unless the job has queued tasks that end later anyway.
 func (a *Agent) joinStoreBatch(t *attempt, bufferedSize int64) <-chan struct{} {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.markStoring(t, bufferedSize)
+	// An attempt whose files have waited for a batch stores its stdout at once.
+	hasWaited := t.isStoring
+	if a.markStoring(t, bufferedSize); hasWaited {
+		return closedChannel
+	}
 	if a.storeBatch == nil {
 		a.storeBatch = make(chan struct{})
 		a.storeTimer.Reset(storeDelay)

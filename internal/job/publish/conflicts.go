@@ -34,6 +34,18 @@ func (p *Publisher) isReusedKey(key string) bool {
 	return p.reusedKeys[key]
 }
 
+// assumeFreeTarget reports whether file needs no lookup unless its reservation fails, and then sets its condition
+// and attributes. A retry and a job with --reuse expect to meet earlier files.
+func (p *Publisher) assumeFreeTarget(file *targetFile) bool {
+	expectsFiles := !p.plan.Overwrites && (p.pinOwnerID != "" || p.plan.ReusedJobId != "")
+	if expectsFiles || !file.publication.hasLockedKeys {
+		return false
+	}
+	file.condition = &metadatapb.Condition{MustNotExist: !p.plan.Overwrites}
+	file.attributes = &metadatapb.Attributes{Provenance: file.publication.provenance}
+	return file.isStaged() && !p.isReusedKey(file.Key)
+}
+
 // checkTarget returns a conflictError unless file may take its key. It sets the file's condition and attributes.
 func (p *Publisher) checkTarget(ctx context.Context, file *targetFile) error {
 	stored, err := findObject(ctx, p.objects, file.FileLocation)
@@ -53,10 +65,7 @@ func (p *Publisher) checkTarget(ctx context.Context, file *targetFile) error {
 	default:
 		err = p.checkReplacement(ctx, file, stored)
 	}
-	if err != nil {
-		return err
-	}
-	return p.checkOutputKeys(ctx, file)
+	return err
 }
 
 // checkReplacement applies without --overwrite. A retry may replace what the same task published in a failed or
@@ -108,22 +117,33 @@ func (p *Publisher) isPredecessorFile(ctx context.Context, origin *metadatapb.Pr
 }
 
 // checkOutputKeys detects that the stdout of the input KEY/NAME has the key of the file NAME of the input KEY.
-func (p *Publisher) checkOutputKeys(ctx context.Context, file *targetFile) error {
-	if p.plan.PublishBucket != nil || p.plan.Table != nil || file.publication.stage > 0 {
+func (p *Publisher) checkOutputKeys(ctx context.Context, files []*targetFile) error {
+	hasInputKeys := p.plan.PublishBucket == nil && p.plan.Table == nil
+	if !hasInputKeys || len(files) == 0 || files[0].publication.stage > 0 {
 		return nil
 	}
-	input := jobplan.ParseInputRowKey(file.publication.rowKey)
-	key, hasSuffix := strings.CutSuffix(input.Key+p.plan.OutputSuffix+"/"+file.Name, p.plan.OutputSuffix)
-	if !hasSuffix {
+	var keys []*metadatapb.NamedKey
+	var candidates []*targetFile
+	for _, file := range files {
+		input := jobplan.ParseInputRowKey(file.publication.rowKey)
+		if key, hasSuffix := strings.CutSuffix(input.Key+p.plan.OutputSuffix+"/"+file.Name, p.plan.OutputSuffix); hasSuffix {
+			named := jobplan.NewNamedKey(p.plan, jobplan.FindBucketID(p.plan, input.Bucket), key)
+			named.MayBeUnpinned = true
+			keys, candidates = append(keys, named), append(candidates, file)
+		}
+	}
+	return p.retry(func() error {
+		others, err := jobplan.GetPinnedObjects(ctx, p.objects.Metadata, p.plan, keys...)
+		if rpc.IsTransient(err) {
+			return err
+		}
+		// A restore that has dropped the snapshot also refuses the reservation.
+		for index, other := range others {
+			if file := candidates[index]; other.Object != nil {
+				cause := "is the key of the output of " + jobplan.FormatURL(p.plan, other.BucketId, other.Key)
+				_ = p.recordConflict(file, newConflictError(file, cause))
+			}
+		}
 		return nil
-	}
-	namedKey := jobplan.NewNamedKey(p.plan, jobplan.FindBucketID(p.plan, input.Bucket), key)
-	others, err := jobplan.GetPinnedObjects(ctx, p.objects.Metadata, p.plan, namedKey)
-	if err == nil && others[0].Object != nil {
-		return newConflictError(file, "is the key of the output of "+jobplan.Location{Bucket: input.Bucket, Key: key}.String())
-	}
-	if !rpc.IsTransient(err) {
-		return nil // The snapshot does not cover the key.
-	}
-	return err
+	})
 }

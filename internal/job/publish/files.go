@@ -1,7 +1,7 @@
 package publish
 
-// A task's named files take three steps. Its node stages them as hidden objects, and lists them in its result. The scheduler
-// reserves their keys and commits the result, or a failure if they conflict. Then it links them, as does any successor.
+// A task's named files take three steps. Its node stores them, and lists them in its result. The scheduler reserves their
+// keys, which stages them as hidden objects unless the node has, and commits the result, or a failure if they conflict. Then it links them, as does any successor.
 // So only the attempt that counts ever has a visible file. See shard/reservations.go and journal/file-reservations.md.
 
 import (
@@ -104,18 +104,22 @@ func CheckFileNames(plan *jobpb.Plan, task *jobpb.Task, names []string) *jobpb.F
 func newStagedFile(objects *object.Service, plan *jobpb.Plan, task *jobpb.Task, name string) (*jobpb.OutputFile, object.Destination) {
 	computeShard := func(at FileLocation) uint32 { return objects.Metadata.ComputeShard(at.Bucket.Id, at.Key) }
 	file, rowKey := &jobpb.OutputFile{Name: name}, jobplan.GetRowKey(plan, task)
-	for {
-		file.StagedId = generateStagedID()
-		target := GetFileLocation(plan, task.Stage, rowKey, file)
-		if computeShard(getStagedLocation(plan, task.Stage, file)) == computeShard(target) {
+	staged := getStagedLocation(plan, task.Stage, file)
+	prefix, id := staged.Key, generateStagedID()
+	file.StagedId = id
+	target := GetFileLocation(plan, task.Stage, rowKey, file)
+	for shard, suffix := computeShard(target), int64(0); ; suffix++ {
+		if staged.Key = prefix + file.StagedId; computeShard(staged) == shard {
 			return file, object.Destination(target)
 		}
+		file.StagedId = id + strconv.FormatInt(suffix, 36)
 	}
 }
 
 func generateStagedID() string { return rand.Text()[:stagedIDLength] }
 
-// StageFile stores content, a named file of task, in both sites as a hidden object.
+// StageFile stores content, a named file of task, in both sites as a hidden object. It is for the files that no
+// reservation follows soon, or at all: those of a piece, and those that stay hidden.
 func StageFile(
 	ctx context.Context, objects *object.Service, plan *jobpb.Plan, task *jobpb.Task, name string, content *io.SectionReader,
 ) (*jobpb.OutputFile, error) {
@@ -129,20 +133,30 @@ func StagePieceOutput(ctx context.Context, objects *object.Service, plan *jobpb.
 	return file, writeStagedObject(ctx, objects, getStagedLocation(plan, 0, file), object.Destination{}, file, content)
 }
 
-// writeStagedObject sets the size and the checksum of file.
+// writeContent returns a finished writer, also with an error. It sets the size and the checksum of file.
+func writeContent(
+	ctx context.Context, objects *object.Service, staged FileLocation, destination object.Destination,
+	file *jobpb.OutputFile, content *io.SectionReader,
+) (*object.Writer, error) {
+	options := object.WriteOptions{SizeHint: content.Size(), LocalCopy: true, Destination: destination}
+	writer := objects.NewWriter(ctx, staged.Bucket, staged.Key, options)
+	_, err := writer.ReadFrom(content)
+	if err == nil {
+		digest := writer.Finish()
+		file.Size, file.Checksum = digest.Size, digest.Checksum
+	}
+	return writer, err
+}
+
 func writeStagedObject(
 	ctx context.Context, objects *object.Service, staged FileLocation, destination object.Destination,
 	file *jobpb.OutputFile, content *io.SectionReader,
 ) error {
-	options := object.WriteOptions{SizeHint: content.Size(), LocalCopy: true, Destination: destination}
-	writer := objects.NewWriter(ctx, staged.Bucket, staged.Key, options)
+	writer, err := writeContent(ctx, objects, staged, destination, file, content)
 	defer writer.Close()
-	if _, err := writer.ReadFrom(content); err != nil {
-		return err
+	if err == nil {
+		_, err = writer.CommitObject(nil, nil)
 	}
-	digest := writer.Finish()
-	file.Size, file.Checksum = digest.Size, digest.Checksum
-	_, err := writer.CommitObject(nil, nil)
 	return err
 }
 

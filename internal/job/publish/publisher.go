@@ -40,6 +40,8 @@ type Publisher struct {
 	// retry repeats a request while its error is transient.
 	retry    func(request func() error) error
 	requests *semaphore.Weighted
+	// A link never waits behind a reservation, which may wait for a snapshot that waits for the link.
+	reservations, links *roundCombiner
 	// publicationSum covers the files that the shards have recorded as published.
 	publicationSum atomic.Uint64
 
@@ -54,11 +56,13 @@ type Publisher struct {
 
 // NewPublisher returns the Publisher of the scheduler that has claimed record.
 func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(request func() error) error) *Publisher {
-	return &Publisher{
+	p := &Publisher{
 		objects: objects, plan: record.Plan, epoch: record.Epoch, pinOwnerID: record.PinOwnerId, retry: retry,
 		requests:   semaphore.NewWeighted(maxConcurrentRequestCount),
 		lockedKeys: map[string]bool{}, reusedKeys: map[string]bool{},
 	}
+	p.reservations, p.links = newRoundCombiner(p.reserveRound), newRoundCombiner(p.linkRound)
+	return p
 }
 
 // GetPublicationSum returns what metadata.Client.SumPublications must return for the results so far.
@@ -79,6 +83,8 @@ type Publication struct {
 	formatVersion uint32
 	provenance    *metadatapb.Provenance
 	files         []*targetFile
+	// writers are those of the files that are unlinked.
+	writers       []*metadatapb.WriterReport
 	hasLockedKeys bool
 	// mayHaveReservations is set from the first request for them until their release.
 	mayHaveReservations bool
@@ -90,7 +96,9 @@ type targetFile struct {
 	*jobpb.OutputFile
 	FileLocation
 	publication *Publication
-	// condition and attributes are set by checkTarget.
+	// unlinked is nil if the file's node has staged it.
+	unlinked *metadatapb.StagedFile
+	// condition and attributes are set by checkTarget or assumeFreeTarget.
 	condition  *metadatapb.Condition
 	attributes *metadatapb.Attributes
 	// siblings is set by reserveKeys.
@@ -195,6 +203,10 @@ func (p *Publisher) sendFileBatch(
 // Link follows the commit of the results, and is repeated by each successor.
 // Its error is ctx's, ErrJobRevision if there is a successor, or ErrUnpublishable after a restore or an upgrade.
 func (p *Publisher) Link(ctx context.Context, publications []*Publication) error {
+	return p.links.joinRound(ctx, publications)
+}
+
+func (p *Publisher) linkRound(ctx context.Context, publications []*Publication) error {
 	isOld := func(publication *Publication) bool { return publication.formatVersion < format.Version4 }
 	err := p.linkFiles(ctx, listStagedFiles(slices.DeleteFunc(slices.Clone(publications), isOld)))
 	if err == nil {
@@ -252,7 +264,9 @@ func (p *Publisher) releaseFiles(ctx context.Context, files []*targetFile, delet
 		return nil
 	}
 	batch, bucket := p.newFileBatch(files)
-	batch.DeletesStagedObjects = deletesStagedObjects
+	if batch.DeletesStagedObjects = deletesStagedObjects; deletesStagedObjects {
+		addBlobs(batch, files)
+	}
 	return p.retry(func() error { return p.objects.Metadata.ReleaseFiles(ctx, bucket.Id, batch) })
 }
 

@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// maxLockedKeyCount bounds the files that one job reserves at once. It is above maxFileCount, and below a shard's bound.
-	maxLockedKeyCount = 1 << 14
+	// maxLockedKeysPerShard bounds the files that one job reserves at once, on average. It is above maxFileCount, and
+	// half of a shard's bound.
+	maxLockedKeysPerShard = 1 << 14
 	// holdYieldDuration is how long a job's reservations yield to snapshots, before one batch makes new snapshots wait.
 	holdYieldDuration = time.Second
 )
@@ -26,10 +27,15 @@ const (
 // Reserve precedes the commit of the results. A publication that IsReserved afterwards has its keys and its quota, so that
 // Link cannot fail. The others hold nothing. Reserve never waits for another publication, which could be one of the same batch.
 func (p *Publisher) Reserve(ctx context.Context, publications []*Publication) error {
+	return p.reservations.joinRound(ctx, publications)
+}
+
+func (p *Publisher) reserveRound(ctx context.Context, publications []*Publication) error {
 	// The check follows the lock, because a key is unlocked once it has been written.
-	if err := p.visitFiles(ctx, p.lockKeys(publications), func(file *targetFile) error {
-		return p.recordConflict(file, p.checkTarget(ctx, file))
-	}); err != nil {
+	if err := p.checkTargets(ctx, slices.DeleteFunc(p.lockKeys(publications), p.assumeFreeTarget)); err != nil {
+		return err
+	}
+	if err := p.checkOutputKeys(ctx, listFiles(selectPublications(publications, (*Publication).IsReserved))); err != nil {
 		return err
 	}
 	if err := p.reserveQuota(ctx, selectPublications(publications, (*Publication).IsReserved)); err != nil {
@@ -41,9 +47,14 @@ func (p *Publisher) Reserve(ctx context.Context, publications []*Publication) er
 	return p.Release(ctx, slices.DeleteFunc(slices.Clone(publications), (*Publication).IsReserved))
 }
 
+func (p *Publisher) checkTargets(ctx context.Context, files []*targetFile) error {
+	return p.visitFiles(ctx, files, func(file *targetFile) error { return p.recordConflict(file, p.checkTarget(ctx, file)) })
+}
+
 // lockKeys locks all keys of a publication, or none. It returns the files to check. Those include the first
 // locked key of a publication that has to wait, so that tasks whose key has been written need not take turns to fail.
 func (p *Publisher) lockKeys(publications []*Publication) (files []*targetFile) {
+	maxLockedKeyCount := maxLockedKeysPerShard * int(p.objects.Metadata.GetShardCount())
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, publication := range publications {
@@ -85,7 +96,11 @@ func (p *Publisher) recordConflict(file *targetFile, err error) error {
 
 func (p *Publisher) reserveQuota(ctx context.Context, publications []*Publication) error {
 	var group errgroup.Group
+	clusterMap := p.objects.Member.GetMap()
 	for _, publication := range publications {
+		if _, isLimited := clusterMap.GetStorageQuota(publication.files[0].Bucket.OwnerId); !isLimited {
+			continue
+		}
 		var size int64
 		for _, file := range listStagedFiles([]*Publication{publication}) {
 			size += file.Size
@@ -114,6 +129,7 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 		publication.describeSiblings()
 	}
 	batch, bucket := p.newFileBatch(files)
+	addBlobs(batch, files)
 	// All files of a task have one time, so no index is older than its data.
 	modifiedUnixMs := time.Now().UnixMilli()
 	for index, file := range files {
@@ -132,16 +148,20 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 			return err
 		}
 	}
+	var taken []*targetFile
 	for index, rejection := range rejections {
+		if errors.Is(rejection, metadata.ErrPreconditionFailed) {
+			taken = append(taken, files[index])
+		}
 		switch file := files[index]; {
-		case errors.Is(rejection, metadata.ErrNoSuchKey):
+		case errors.Is(rejection, metadata.ErrNoSuchKey) || errors.Is(rejection, metadata.ErrStalePlacement):
 			file.publication.IsLost, file.publication.WaitingReason = true, ""
 		case rejection != nil && !file.publication.IsLost:
 			file.publication.WaitingReason = describeRejection(file, rejection)
 		}
 	}
 	p.recordHolds(slices.Contains(rejections, metadata.ErrKeyHeld))
-	return nil
+	return p.checkTargets(ctx, taken)
 }
 
 func describeRejection(file *targetFile, rejection error) string {

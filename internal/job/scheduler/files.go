@@ -22,7 +22,7 @@ func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults
 	var publications []*publish.Publication
 	for index := range batch.commits {
 		c := &batch.commits[index]
-		if c.publication, err = r.newPublication(stage, c.outcome); err != nil {
+		if c.publication, err = r.newPublication(stage, c); err != nil {
 			return err
 		}
 		if c.publication != nil {
@@ -48,15 +48,19 @@ func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults
 	return wait.Sleep(r.ctx, retry.AddJitter(reservationRetryDelay))
 }
 
-func (r *runner) newPublication(stage uint32, outcome *jobpb.Outcome) (*publish.Publication, error) {
-	if !outcome.GetHasFiles() {
+func (r *runner) newPublication(stage uint32, c *commit) (*publish.Publication, error) {
+	if !c.outcome.GetHasFiles() {
 		return nil, nil
 	}
 	var result metadatapb.NewResult
-	if err := result.UnmarshalVTUnsafe(outcome.Result); err != nil {
+	if err := result.UnmarshalVTUnsafe(c.outcome.Result); err != nil {
 		return nil, err
 	}
-	return r.publisher.NewPublication(stage, result.Task, result.Body)
+	publication, err := r.publisher.NewPublication(stage, result.Task, result.Body)
+	if publication != nil && c.keeper != nil {
+		err = publication.AddUnlinkedFiles(c.outcome.UnlinkedFiles, c.keeper.id)
+	}
+	return publication, err
 }
 
 func (c commit) isBusy() bool { return c.status == commitBusy }

@@ -53,7 +53,9 @@ func TestDamagedNamedFileIsNotPublished(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)
 	f.putNumbers(1)
-	f.runWithDamage(f.newPublishingSpec(mapPhase(`printf GATTACA >"$MOBULA_OUTPUT_DIR/motif"`)), `: >"$MOBULA_OUTPUT_DIR/empty"`, "sandbox-")
-	require.Equal(t, "GATTACA", f.readObject(f.getURL("published/motif")))
+	// A smaller file would stay in the node's memory.
+	spec := f.newPublishingSpec(mapPhase(`yes GATTACA | head -n 50000 >"$MOBULA_OUTPUT_DIR/motif"`))
+	f.runWithDamage(spec, `: >"$MOBULA_OUTPUT_DIR/empty"`, "sandbox-")
+	require.Equal(t, strings.Repeat("GATTACA\n", 50000), f.readObject(f.getURL("published/motif")))
 	require.Empty(t, f.readObject(f.getURL("published/empty")))
 }

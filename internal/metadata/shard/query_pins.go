@@ -47,7 +47,10 @@ func (q *queryRun) resolveVersion(pin *metadatapb.Pin, bucketID uint64, key stri
 func (q *queryRun) getPinned(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 	for _, named := range keys {
 		bucketID := named.Bucket.GetId()
-		if !q.isPinned(pin, bucketID, named.Key) {
+		if isPinned := q.isPinned(pin, bucketID, named.Key); !isPinned && named.MayBeUnpinned {
+			q.answer.Pinned = append(q.answer.Pinned, &metadatapb.PinnedObject{BucketId: bucketID, Key: named.Key})
+			continue
+		} else if !isPinned {
 			q.rejectQuery("key %q of bucket %d is not part of snapshot %s", named.Key, bucketID, pin.SnapshotId)
 			return
 		}

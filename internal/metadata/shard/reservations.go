@@ -1,8 +1,8 @@
 package shard
 
 // A task's files lie in other shards than its result, so they are published in two phases, with the result as the commit
-// record. The first phase reserves each key, and the second one renames the file's staged object, which belongs to the
-// same shard. That needs no space and has no condition, so it cannot fail. See journal/file-reservations.md.
+// record. The first phase reserves each key, and usually writes the file's staged object, which belongs to the same shard.
+// The second one renames that. It needs no space and has no condition, so it cannot fail. See journal/file-reservations.md.
 //
 // A reservation is an exclusive lock on its key, and excludes the holds that cover the key. So at the instant of a
 // barrier no pinned key is reserved, and its snapshot has either all of a task's files or none of them.
@@ -109,12 +109,18 @@ func (m *Machine) reserveFiles(bucketID uint64, batch *metadatapb.FileBatch) *me
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
 	m.releaseOverdueBackups()
+	tickets := m.recordWriterReports(batch)
 	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
 		if m.findOwnReservation(key, batch, file) == nil {
-			if code := m.checkReservation(key, batch, file); code != metadatapb.Code_CODE_OK {
+			code := m.checkReservation(key, batch, file)
+			if code == metadatapb.Code_CODE_OK {
+				code = tickets.ensureStagedObject(batch, file)
+			}
+			if code != metadatapb.Code_CODE_OK {
 				return code
 			}
 		}
+		file.Blob, file.Md5 = nil, nil
 		m.reservations[key] = &metadatapb.Reservation{JobId: batch.JobId, Phase: batch.Phase, Epoch: batch.Epoch, File: file}
 		m.putRow(makeReservationKey(key), m.reservations[key])
 		return metadatapb.Code_CODE_OK
@@ -149,13 +155,9 @@ func (m *Machine) checkReservation(
 	case !batch.WaitsForHolds && slices.ContainsFunc(m.holds, isHeld):
 		return metadatapb.Code_CODE_KEY_HELD
 	}
-	staged := getRow[metadatapb.Object](&m.rowReader, makeStagedKey(batch, file))
-	hasTooFewCopies := len(staged.GetBlob().GetCopies()) < int(batch.MinCopyCount) && !staged.GetBlob().IsInline()
-	if staged == nil || hasTooFewCopies || isObsoleteIntermediate(m.getRecovery(false), staged) {
-		return metadatapb.Code_CODE_NO_SUCH_KEY
-	}
 	current := getRow[metadatapb.Object](&m.rowReader, makeKey(tableObject, key.bucketID, key.key))
-	if m.checkCondition(file.Condition, current) != nil {
+	// No condition lets a task replace another task's output.
+	if current.GetAttributes().GetProvenance().GetJobId() == batch.JobId || m.checkCondition(file.Condition, current) != nil {
 		return metadatapb.Code_CODE_PRECONDITION_FAILED
 	}
 	return metadatapb.Code_CODE_OK
@@ -207,17 +209,13 @@ func (m *Machine) renameStagedObject(
 // releaseFiles is idempotent, and accepts files that were never reserved.
 func (m *Machine) releaseFiles(bucketID uint64, batch *metadatapb.FileBatch) *metadatapb.Outcome {
 	defer m.grantQueuedHolds()
+	tickets := m.recordWriterReports(batch)
 	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
 		if m.findOwnReservation(key, batch, file) != nil {
 			m.endReservation(key)
 		}
-		if !batch.DeletesStagedObjects {
-			return metadatapb.Code_CODE_OK
-		}
-		stagedKey := makeStagedKey(batch, file)
-		if staged := getRow[metadatapb.Object](&m.rowReader, stagedKey); staged != nil {
-			m.supersedeVersion(m.getBucket(batch.StagingBucketId, true), staged)
-			m.deleteRow(stagedKey)
+		if batch.DeletesStagedObjects {
+			tickets.discardFile(batch, file)
 		}
 		return metadatapb.Code_CODE_OK
 	})

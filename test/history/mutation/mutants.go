@@ -107,7 +107,7 @@ var historyMutants = []Mutant{
 		Name: "no-output-ticket",
 		Edits: []Edit{
 			{"internal/metadata/shard/results.go", "if !w.consumeSequence(result.Blob.Id, result.Node, result.Progress) {", "if false {"},
-			{"internal/job/agent/attempt.go", "outcome.IsRetained = t.output.writer != nil ||", "defer t.output.close()\noutcome.IsRetained = t.output.writer != nil ||"},
+			{"internal/job/agent/attempt.go", "outcome.IsRetained = t.output.hasTickets() ||", "defer t.output.close()\noutcome.IsRetained = t.output.hasTickets() ||"},
 		},
 		Checks: []history.Check{history.CheckExactlyOnce, history.CheckDurability}, Faults: []string{"kill-scheduler"}, EventFaults: []string{"unconfirmed-batch", "late-batch"},
 	},
