@@ -288,6 +288,12 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     get:
       summary: List the jobs that the user may see
+      parameters:
+        - {name: state, in: query, schema: {type: string, enum: [queued, running, succeeded, failed, cancelled]}}
+        - {name: name, in: query, schema: {type: string}, description: Select the jobs with exactly this name.}
+        - {name: newest_first, in: query, schema: {type: boolean}, description: "Reverse the order, which is that of submission."}
+        - {name: limit, in: query, schema: {type: integer, minimum: 0, maximum: 10000}, description: "The size of a page. Without it, a listing of more than 10,000 jobs is refused."}
+        - {name: cursor, in: query, schema: {type: string}, description: The next_cursor of the previous page.}
       responses:
         "200":
           description: The jobs.
@@ -1055,6 +1061,7 @@ components:
       type: object
       properties:
         jobs: {type: array, items: {$ref: "#/components/schemas/JobStatus"}}
+        next_cursor: {type: string, description: Set if more jobs follow.}
     JobStatus:
       type: object
       properties:

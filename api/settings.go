@@ -12,6 +12,7 @@ const (
 	RepairDelaySetting     = "repair-delay"
 	RepairBandwidthSetting = "repair-bandwidth"
 	ScrubIntervalSetting   = "scrub-interval"
+	JobRetentionSetting    = "job-retention"
 )
 
 // Setting is one of the cluster's settings.

@@ -11,6 +11,8 @@ type JobReference struct {
 // JobList lists jobs.
 type JobList struct {
 	Jobs []*JobStatus `json:"jobs"`
+	// NextCursor is set if more jobs follow.
+	NextCursor string `json:"next_cursor,omitempty"`
 }
 
 // ResultLine is one line of a job's result stream, with one field set.

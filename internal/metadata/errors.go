@@ -23,6 +23,7 @@ var (
 	ErrJobRevision        = errors.New("job revision does not match")
 	ErrJobClosed          = errors.New("job is not open")
 	ErrJobRestored        = errors.New("a restore of the metadata has ended the job")
+	ErrJobsNotIndexed     = errors.New("jobs of an earlier format are not indexed")
 	ErrResultExists       = errors.New("task already has a result")
 	ErrNoSuchBackup       = errors.New("backup is not retained")
 	ErrBlobChanged        = errors.New("blob was unlinked or its copies have changed")
@@ -70,6 +71,7 @@ var errorsByCode = map[metadatapb.Code]error{
 	metadatapb.Code_CODE_JOB_REVISION:        ErrJobRevision,
 	metadatapb.Code_CODE_JOB_CLOSED:          ErrJobClosed,
 	metadatapb.Code_CODE_JOB_RESTORED:        ErrJobRestored,
+	metadatapb.Code_CODE_JOBS_NOT_INDEXED:    ErrJobsNotIndexed,
 	metadatapb.Code_CODE_RESULT_EXISTS:       ErrResultExists,
 	metadatapb.Code_CODE_NO_SUCH_BACKUP:      ErrNoSuchBackup,
 	metadatapb.Code_CODE_BLOB_CHANGED:        ErrBlobChanged,

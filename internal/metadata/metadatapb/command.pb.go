@@ -128,8 +128,9 @@ const (
 	// No key is reserved until the snapshots of a backup have been taken.
 	Code_CODE_BACKUP_PENDING Code = 112
 	// The job has not been opened since the shard's last restore.
-	Code_CODE_JOB_RESTORED   Code = 113
-	Code_CODE_NO_SUCH_BACKUP Code = 100
+	Code_CODE_JOB_RESTORED     Code = 113
+	Code_CODE_JOBS_NOT_INDEXED Code = 500
+	Code_CODE_NO_SUCH_BACKUP   Code = 100
 )
 
 // Enum value maps for Code.
@@ -166,6 +167,7 @@ var (
 		111: "CODE_KEY_HELD",
 		112: "CODE_BACKUP_PENDING",
 		113: "CODE_JOB_RESTORED",
+		500: "CODE_JOBS_NOT_INDEXED",
 		100: "CODE_NO_SUCH_BACKUP",
 	}
 	Code_value = map[string]int32{
@@ -200,6 +202,7 @@ var (
 		"CODE_KEY_HELD":            111,
 		"CODE_BACKUP_PENDING":      112,
 		"CODE_JOB_RESTORED":        113,
+		"CODE_JOBS_NOT_INDEXED":    500,
 		"CODE_NO_SUCH_BACKUP":      100,
 	}
 )
@@ -863,6 +866,7 @@ type Mutation struct {
 	//	*Mutation_EndHold
 	//	*Mutation_ReleasePin
 	//	*Mutation_PutJob
+	//	*Mutation_IndexJobs
 	//	*Mutation_OpenJob
 	//	*Mutation_CloseJob
 	//	*Mutation_DeleteResults
@@ -1085,6 +1089,15 @@ func (x *Mutation) GetPutJob() *Job {
 	if x != nil {
 		if x, ok := x.Operation.(*Mutation_PutJob); ok {
 			return x.PutJob
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetIndexJobs() *IndexJobs {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_IndexJobs); ok {
+			return x.IndexJobs
 		}
 	}
 	return nil
@@ -1327,6 +1340,10 @@ type Mutation_PutJob struct {
 	PutJob *Job `protobuf:"bytes,18,opt,name=put_job,json=putJob,proto3,oneof"`
 }
 
+type Mutation_IndexJobs struct {
+	IndexJobs *IndexJobs `protobuf:"bytes,500,opt,name=index_jobs,json=indexJobs,proto3,oneof"`
+}
+
 type Mutation_OpenJob struct {
 	// Job IDs.
 	OpenJob string `protobuf:"bytes,19,opt,name=open_job,json=openJob,proto3,oneof"`
@@ -1431,6 +1448,8 @@ func (*Mutation_EndHold) isMutation_Operation() {}
 func (*Mutation_ReleasePin) isMutation_Operation() {}
 
 func (*Mutation_PutJob) isMutation_Operation() {}
+
+func (*Mutation_IndexJobs) isMutation_Operation() {}
 
 func (*Mutation_OpenJob) isMutation_Operation() {}
 
@@ -1721,6 +1740,61 @@ func (x *CommitResult) GetOutput() *Object {
 	return nil
 }
 
+// IndexJobs gives jobs of formats 1 to 3 their index entries.
+type IndexJobs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each has only its ID and its entry.
+	Jobs []*Job `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	// Every such job of the shard now has one.
+	IsLast        bool `protobuf:"varint,2,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexJobs) Reset() {
+	*x = IndexJobs{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexJobs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexJobs) ProtoMessage() {}
+
+func (x *IndexJobs) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexJobs.ProtoReflect.Descriptor instead.
+func (*IndexJobs) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *IndexJobs) GetJobs() []*Job {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *IndexJobs) GetIsLast() bool {
+	if x != nil {
+		return x.IsLast
+	}
+	return false
+}
+
 // ResultBatch commits the results of tasks of one phase. A batch without results only raises the job's epoch.
 type ResultBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1739,7 +1813,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1825,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1838,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ResultBatch) GetJobId() string {
@@ -1837,7 +1911,7 @@ type NewResult struct {
 
 func (x *NewResult) Reset() {
 	*x = NewResult{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +1923,7 @@ func (x *NewResult) String() string {
 func (*NewResult) ProtoMessage() {}
 
 func (x *NewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +1936,7 @@ func (x *NewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewResult.ProtoReflect.Descriptor instead.
 func (*NewResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NewResult) GetTask() []byte {
@@ -1974,7 +2048,7 @@ type FileBatch struct {
 
 func (x *FileBatch) Reset() {
 	*x = FileBatch{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2060,7 @@ func (x *FileBatch) String() string {
 func (*FileBatch) ProtoMessage() {}
 
 func (x *FileBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2073,7 @@ func (x *FileBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
 func (*FileBatch) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FileBatch) GetJobId() string {
@@ -2086,7 +2160,7 @@ type WriterReport struct {
 
 func (x *WriterReport) Reset() {
 	*x = WriterReport{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2098,7 +2172,7 @@ func (x *WriterReport) String() string {
 func (*WriterReport) ProtoMessage() {}
 
 func (x *WriterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2111,7 +2185,7 @@ func (x *WriterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterReport.ProtoReflect.Descriptor instead.
 func (*WriterReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WriterReport) GetWriter() uint64 {
@@ -2154,7 +2228,7 @@ type UnlinkedFiles struct {
 
 func (x *UnlinkedFiles) Reset() {
 	*x = UnlinkedFiles{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2166,7 +2240,7 @@ func (x *UnlinkedFiles) String() string {
 func (*UnlinkedFiles) ProtoMessage() {}
 
 func (x *UnlinkedFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2179,7 +2253,7 @@ func (x *UnlinkedFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlinkedFiles.ProtoReflect.Descriptor instead.
 func (*UnlinkedFiles) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UnlinkedFiles) GetFiles() []*StagedFile {
@@ -2217,7 +2291,7 @@ type StagedFile struct {
 
 func (x *StagedFile) Reset() {
 	*x = StagedFile{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2229,7 +2303,7 @@ func (x *StagedFile) String() string {
 func (*StagedFile) ProtoMessage() {}
 
 func (x *StagedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2242,7 +2316,7 @@ func (x *StagedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedFile.ProtoReflect.Descriptor instead.
 func (*StagedFile) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StagedFile) GetKey() string {
@@ -2320,7 +2394,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2406,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2419,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SetTags) GetKey() string {
@@ -2380,7 +2454,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2392,7 +2466,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2405,7 +2479,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -2433,7 +2507,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2445,7 +2519,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2458,7 +2532,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -2485,7 +2559,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2497,7 +2571,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2510,7 +2584,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UploadName) GetKey() string {
@@ -2537,7 +2611,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2623,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2636,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -2589,7 +2663,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2601,7 +2675,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2614,7 +2688,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -2643,7 +2717,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2655,7 +2729,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2668,7 +2742,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -2710,7 +2784,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2796,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2809,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -2773,7 +2847,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2859,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2872,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -2869,7 +2943,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +2955,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +2968,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -2932,7 +3006,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2944,7 +3018,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2957,7 +3031,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -2990,7 +3064,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3002,7 +3076,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3015,7 +3089,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -3036,7 +3110,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3048,7 +3122,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3061,7 +3135,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -3116,7 +3190,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3128,7 +3202,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3141,7 +3215,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -3241,7 +3315,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3253,7 +3327,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3266,7 +3340,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -3305,7 +3379,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3317,7 +3391,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3330,7 +3404,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -3388,7 +3462,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3400,7 +3474,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3413,7 +3487,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -3519,7 +3593,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x04 \x01(\bR\n" +
-	"registered\"\xf4\x10\n" +
+	"registered\"\xb2\x11\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -3544,7 +3618,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bend_hold\x18\x10 \x01(\v2\x18.mobula.metadata.EndHoldH\x00R\aendHold\x12!\n" +
 	"\vrelease_pin\x18\x11 \x01(\tH\x00R\n" +
 	"releasePin\x12/\n" +
-	"\aput_job\x18\x12 \x01(\v2\x14.mobula.metadata.JobH\x00R\x06putJob\x12\x1b\n" +
+	"\aput_job\x18\x12 \x01(\v2\x14.mobula.metadata.JobH\x00R\x06putJob\x12<\n" +
+	"\n" +
+	"index_jobs\x18\xf4\x03 \x01(\v2\x1a.mobula.metadata.IndexJobsH\x00R\tindexJobs\x12\x1b\n" +
 	"\bopen_job\x18\x13 \x01(\tH\x00R\aopenJob\x12\x1d\n" +
 	"\tclose_job\x18\x14 \x01(\tH\x00R\bcloseJob\x12'\n" +
 	"\x0edelete_results\x18\x15 \x01(\tH\x00R\rdeleteResults\x12\x1f\n" +
@@ -3586,7 +3662,10 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x16newer_noncurrent_count\x18\x03 \x01(\rR\x14newerNoncurrentCount\"t\n" +
 	"\fCommitResult\x123\n" +
 	"\x06result\x18\x01 \x01(\v2\x1b.mobula.metadata.TaskResultR\x06result\x12/\n" +
-	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"\xde\x01\n" +
+	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"N\n" +
+	"\tIndexJobs\x12(\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x14.mobula.metadata.JobR\x04jobs\x12\x17\n" +
+	"\ais_last\x18\x02 \x01(\bR\x06isLast\"\xde\x01\n" +
 	"\vResultBatch\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
@@ -3742,7 +3821,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\xdf\x05\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\xfb\x05\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -3775,7 +3854,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eCODE_OVERTAKEN\x10I\x12\x11\n" +
 	"\rCODE_KEY_HELD\x10o\x12\x17\n" +
 	"\x13CODE_BACKUP_PENDING\x10p\x12\x15\n" +
-	"\x11CODE_JOB_RESTORED\x10q\x12\x17\n" +
+	"\x11CODE_JOB_RESTORED\x10q\x12\x1a\n" +
+	"\x15CODE_JOBS_NOT_INDEXED\x10\xf4\x03\x12\x17\n" +
 	"\x13CODE_NO_SUCH_BACKUP\x10dB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
@@ -3791,7 +3871,7 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(Verdict)(0),                // 0: mobula.metadata.Verdict
 	(Code)(0),                   // 1: mobula.metadata.Code
@@ -3808,48 +3888,49 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*DeleteObject)(nil),        // 12: mobula.metadata.DeleteObject
 	(*Expiry)(nil),              // 13: mobula.metadata.Expiry
 	(*CommitResult)(nil),        // 14: mobula.metadata.CommitResult
-	(*ResultBatch)(nil),         // 15: mobula.metadata.ResultBatch
-	(*NewResult)(nil),           // 16: mobula.metadata.NewResult
-	(*FileBatch)(nil),           // 17: mobula.metadata.FileBatch
-	(*WriterReport)(nil),        // 18: mobula.metadata.WriterReport
-	(*UnlinkedFiles)(nil),       // 19: mobula.metadata.UnlinkedFiles
-	(*StagedFile)(nil),          // 20: mobula.metadata.StagedFile
-	(*SetTags)(nil),             // 21: mobula.metadata.SetTags
-	(*FenceBucket)(nil),         // 22: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),        // 23: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),          // 24: mobula.metadata.UploadName
-	(*PutPart)(nil),             // 25: mobula.metadata.PutPart
-	(*PartVersion)(nil),         // 26: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),      // 27: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),          // 28: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),           // 29: mobula.metadata.BeginHold
-	(*EndHold)(nil),             // 30: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),          // 31: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),            // 32: mobula.metadata.CopyList
-	(*PhaseCount)(nil),          // 33: mobula.metadata.PhaseCount
-	(*Outcome)(nil),             // 34: mobula.metadata.Outcome
-	(*Reply)(nil),               // 35: mobula.metadata.Reply
-	(*ProposeRequest)(nil),      // 36: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil),     // 37: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),         // 38: mobula.blob.Copy
-	(*BucketRef)(nil),           // 39: mobula.metadata.BucketRef
-	(*Upload)(nil),              // 40: mobula.metadata.Upload
-	(*Job)(nil),                 // 41: mobula.metadata.Job
-	(*RecoveryChange)(nil),      // 42: mobula.metadata.RecoveryChange
-	(*Object)(nil),              // 43: mobula.metadata.Object
-	(*Condition)(nil),           // 44: mobula.metadata.Condition
-	(*TaskResult)(nil),          // 45: mobula.metadata.TaskResult
-	(*OutputNaming)(nil),        // 46: mobula.metadata.OutputNaming
-	(*Provenance)(nil),          // 47: mobula.metadata.Provenance
-	(*blobpb.Blob)(nil),         // 48: mobula.blob.Blob
-	(*blobpb.WriteID)(nil),      // 49: mobula.blob.WriteID
-	(*Attributes)(nil),          // 50: mobula.metadata.Attributes
-	(*Siblings)(nil),            // 51: mobula.metadata.Siblings
-	(*Pair)(nil),                // 52: mobula.metadata.Pair
-	(*Part)(nil),                // 53: mobula.metadata.Part
-	(*NamedKey)(nil),            // 54: mobula.metadata.NamedKey
-	(*Selector)(nil),            // 55: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 56: mobula.metadata.SuffixRule
+	(*IndexJobs)(nil),           // 15: mobula.metadata.IndexJobs
+	(*ResultBatch)(nil),         // 16: mobula.metadata.ResultBatch
+	(*NewResult)(nil),           // 17: mobula.metadata.NewResult
+	(*FileBatch)(nil),           // 18: mobula.metadata.FileBatch
+	(*WriterReport)(nil),        // 19: mobula.metadata.WriterReport
+	(*UnlinkedFiles)(nil),       // 20: mobula.metadata.UnlinkedFiles
+	(*StagedFile)(nil),          // 21: mobula.metadata.StagedFile
+	(*SetTags)(nil),             // 22: mobula.metadata.SetTags
+	(*FenceBucket)(nil),         // 23: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),        // 24: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),          // 25: mobula.metadata.UploadName
+	(*PutPart)(nil),             // 26: mobula.metadata.PutPart
+	(*PartVersion)(nil),         // 27: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),      // 28: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),          // 29: mobula.metadata.AddPinKeys
+	(*BeginHold)(nil),           // 30: mobula.metadata.BeginHold
+	(*EndHold)(nil),             // 31: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),          // 32: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),            // 33: mobula.metadata.CopyList
+	(*PhaseCount)(nil),          // 34: mobula.metadata.PhaseCount
+	(*Outcome)(nil),             // 35: mobula.metadata.Outcome
+	(*Reply)(nil),               // 36: mobula.metadata.Reply
+	(*ProposeRequest)(nil),      // 37: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil),     // 38: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),         // 39: mobula.blob.Copy
+	(*BucketRef)(nil),           // 40: mobula.metadata.BucketRef
+	(*Upload)(nil),              // 41: mobula.metadata.Upload
+	(*Job)(nil),                 // 42: mobula.metadata.Job
+	(*RecoveryChange)(nil),      // 43: mobula.metadata.RecoveryChange
+	(*Object)(nil),              // 44: mobula.metadata.Object
+	(*Condition)(nil),           // 45: mobula.metadata.Condition
+	(*TaskResult)(nil),          // 46: mobula.metadata.TaskResult
+	(*OutputNaming)(nil),        // 47: mobula.metadata.OutputNaming
+	(*Provenance)(nil),          // 48: mobula.metadata.Provenance
+	(*blobpb.Blob)(nil),         // 49: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),      // 50: mobula.blob.WriteID
+	(*Attributes)(nil),          // 51: mobula.metadata.Attributes
+	(*Siblings)(nil),            // 52: mobula.metadata.Siblings
+	(*Pair)(nil),                // 53: mobula.metadata.Pair
+	(*Part)(nil),                // 54: mobula.metadata.Part
+	(*NamedKey)(nil),            // 55: mobula.metadata.NamedKey
+	(*Selector)(nil),            // 56: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 57: mobula.metadata.SuffixRule
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
@@ -3857,79 +3938,81 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
 	5,  // 3: mobula.metadata.Attempt.unidentified:type_name -> mobula.metadata.UnidentifiedRequest
 	0,  // 4: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	38, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	39, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	39, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	40, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
 	11, // 7: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
 	12, // 8: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
 	14, // 9: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
-	15, // 10: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
-	21, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	22, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	23, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	40, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	25, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	27, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	24, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	28, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	29, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	30, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	41, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	31, // 22: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	32, // 23: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
-	6,  // 24: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
-	7,  // 25: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
-	17, // 26: mobula.metadata.Mutation.reserve_files:type_name -> mobula.metadata.FileBatch
-	17, // 27: mobula.metadata.Mutation.link_files:type_name -> mobula.metadata.FileBatch
-	17, // 28: mobula.metadata.Mutation.release_files:type_name -> mobula.metadata.FileBatch
-	17, // 29: mobula.metadata.Mutation.release_old_reservations:type_name -> mobula.metadata.FileBatch
-	42, // 30: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
-	4,  // 31: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
-	43, // 32: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	44, // 33: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	44, // 34: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	13, // 35: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	45, // 36: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	43, // 37: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	46, // 38: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
-	47, // 39: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
-	48, // 40: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
-	49, // 41: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
-	9,  // 42: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
-	20, // 43: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
-	18, // 44: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
-	9,  // 45: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
-	20, // 46: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
-	18, // 47: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
-	44, // 48: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
-	50, // 49: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
-	51, // 50: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
-	48, // 51: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
-	52, // 52: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	39, // 53: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	24, // 54: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	53, // 55: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	49, // 56: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	26, // 57: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	43, // 58: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	44, // 59: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	54, // 60: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	55, // 61: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	54, // 62: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	56, // 63: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	48, // 64: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	38, // 65: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	38, // 66: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 67: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	43, // 68: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	33, // 69: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 70: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	34, // 71: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 72: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	73, // [73:73] is the sub-list for method output_type
-	73, // [73:73] is the sub-list for method input_type
-	73, // [73:73] is the sub-list for extension type_name
-	73, // [73:73] is the sub-list for extension extendee
-	0,  // [0:73] is the sub-list for field type_name
+	16, // 10: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
+	22, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	23, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	24, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	41, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	26, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	28, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	25, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	29, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	30, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	31, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	42, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	15, // 22: mobula.metadata.Mutation.index_jobs:type_name -> mobula.metadata.IndexJobs
+	32, // 23: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	33, // 24: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	6,  // 25: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
+	7,  // 26: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
+	18, // 27: mobula.metadata.Mutation.reserve_files:type_name -> mobula.metadata.FileBatch
+	18, // 28: mobula.metadata.Mutation.link_files:type_name -> mobula.metadata.FileBatch
+	18, // 29: mobula.metadata.Mutation.release_files:type_name -> mobula.metadata.FileBatch
+	18, // 30: mobula.metadata.Mutation.release_old_reservations:type_name -> mobula.metadata.FileBatch
+	43, // 31: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
+	4,  // 32: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
+	44, // 33: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	45, // 34: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	45, // 35: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	13, // 36: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
+	46, // 37: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	44, // 38: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	42, // 39: mobula.metadata.IndexJobs.jobs:type_name -> mobula.metadata.Job
+	47, // 40: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	48, // 41: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	49, // 42: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	50, // 43: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	9,  // 44: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
+	21, // 45: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
+	19, // 46: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
+	9,  // 47: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
+	21, // 48: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
+	19, // 49: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
+	45, // 50: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
+	51, // 51: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
+	52, // 52: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
+	49, // 53: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
+	53, // 54: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	40, // 55: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	25, // 56: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	54, // 57: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	50, // 58: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	27, // 59: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	44, // 60: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	45, // 61: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	55, // 62: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	56, // 63: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	55, // 64: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	57, // 65: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	49, // 66: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	39, // 67: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	39, // 68: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 69: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	44, // 70: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	34, // 71: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 72: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	35, // 73: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 74: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	75, // [75:75] is the sub-list for method output_type
+	75, // [75:75] is the sub-list for method input_type
+	75, // [75:75] is the sub-list for extension type_name
+	75, // [75:75] is the sub-list for extension extendee
+	0,  // [0:75] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -3956,6 +4039,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_EndHold)(nil),
 		(*Mutation_ReleasePin)(nil),
 		(*Mutation_PutJob)(nil),
+		(*Mutation_IndexJobs)(nil),
 		(*Mutation_OpenJob)(nil),
 		(*Mutation_CloseJob)(nil),
 		(*Mutation_DeleteResults)(nil),
@@ -3980,7 +4064,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -222,6 +222,7 @@ type Query struct {
 	//	*Query_CountResults
 	//	*Query_SumPublications
 	//	*Query_ListJobs
+	//	*Query_ScanJobIndex
 	//	*Query_ScanResults
 	//	*Query_ScanCopies
 	//	*Query_ScanGarbage
@@ -400,6 +401,15 @@ func (x *Query) GetListJobs() *ListJobs {
 	return nil
 }
 
+func (x *Query) GetScanJobIndex() *ScanJobIndex {
+	if x != nil {
+		if x, ok := x.Operation.(*Query_ScanJobIndex); ok {
+			return x.ScanJobIndex
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetScanResults() *ScanResults {
 	if x != nil {
 		if x, ok := x.Operation.(*Query_ScanResults); ok {
@@ -531,6 +541,10 @@ type Query_ListJobs struct {
 	ListJobs *ListJobs `protobuf:"bytes,14,opt,name=list_jobs,json=listJobs,proto3,oneof"`
 }
 
+type Query_ScanJobIndex struct {
+	ScanJobIndex *ScanJobIndex `protobuf:"bytes,500,opt,name=scan_job_index,json=scanJobIndex,proto3,oneof"`
+}
+
 type Query_ScanResults struct {
 	ScanResults *ScanResults `protobuf:"bytes,15,opt,name=scan_results,json=scanResults,proto3,oneof"`
 }
@@ -590,6 +604,8 @@ func (*Query_CountResults) isQuery_Operation() {}
 func (*Query_SumPublications) isQuery_Operation() {}
 
 func (*Query_ListJobs) isQuery_Operation() {}
+
+func (*Query_ScanJobIndex) isQuery_Operation() {}
 
 func (*Query_ScanResults) isQuery_Operation() {}
 
@@ -1177,6 +1193,92 @@ func (x *ListJobs) GetRemovedOnly() bool {
 	return false
 }
 
+// ScanJobIndex lists jobs by submission time, and then by ID. A filter that is zero or empty selects all.
+type ScanJobIndex struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	OwnerId     uint64                 `protobuf:"varint,1,opt,name=owner_id,json=ownerId,proto3" json:"owner_id,omitempty"`
+	State       uint32                 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`
+	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	NewestFirst bool                   `protobuf:"varint,4,opt,name=newest_first,json=newestFirst,proto3" json:"newest_first,omitempty"`
+	// Unless after_id is empty, the scan starts behind the job with this time and ID.
+	AfterUnixMs   int64  `protobuf:"varint,5,opt,name=after_unix_ms,json=afterUnixMs,proto3" json:"after_unix_ms,omitempty"`
+	AfterId       string `protobuf:"bytes,6,opt,name=after_id,json=afterId,proto3" json:"after_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanJobIndex) Reset() {
+	*x = ScanJobIndex{}
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanJobIndex) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanJobIndex) ProtoMessage() {}
+
+func (x *ScanJobIndex) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanJobIndex.ProtoReflect.Descriptor instead.
+func (*ScanJobIndex) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ScanJobIndex) GetOwnerId() uint64 {
+	if x != nil {
+		return x.OwnerId
+	}
+	return 0
+}
+
+func (x *ScanJobIndex) GetState() uint32 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *ScanJobIndex) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ScanJobIndex) GetNewestFirst() bool {
+	if x != nil {
+		return x.NewestFirst
+	}
+	return false
+}
+
+func (x *ScanJobIndex) GetAfterUnixMs() int64 {
+	if x != nil {
+		return x.AfterUnixMs
+	}
+	return 0
+}
+
+func (x *ScanJobIndex) GetAfterId() string {
+	if x != nil {
+		return x.AfterId
+	}
+	return ""
+}
+
 type ScanResults struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	JobId       string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -1191,7 +1293,7 @@ type ScanResults struct {
 
 func (x *ScanResults) Reset() {
 	*x = ScanResults{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1305,7 @@ func (x *ScanResults) String() string {
 func (*ScanResults) ProtoMessage() {}
 
 func (x *ScanResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1318,7 @@ func (x *ScanResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResults.ProtoReflect.Descriptor instead.
 func (*ScanResults) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanResults) GetJobId() string {
@@ -1258,7 +1360,7 @@ type Lookup struct {
 
 func (x *Lookup) Reset() {
 	*x = Lookup{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1270,7 +1372,7 @@ func (x *Lookup) String() string {
 func (*Lookup) ProtoMessage() {}
 
 func (x *Lookup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1283,7 +1385,7 @@ func (x *Lookup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lookup.ProtoReflect.Descriptor instead.
 func (*Lookup) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Lookup) GetCode() Code {
@@ -1320,7 +1422,7 @@ type BlobRecord struct {
 
 func (x *BlobRecord) Reset() {
 	*x = BlobRecord{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1434,7 @@ func (x *BlobRecord) String() string {
 func (*BlobRecord) ProtoMessage() {}
 
 func (x *BlobRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1447,7 @@ func (x *BlobRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BlobRecord.ProtoReflect.Descriptor instead.
 func (*BlobRecord) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BlobRecord) GetKind() OwnerKind {
@@ -1414,7 +1516,7 @@ type BucketUpload struct {
 
 func (x *BucketUpload) Reset() {
 	*x = BucketUpload{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1528,7 @@ func (x *BucketUpload) String() string {
 func (*BucketUpload) ProtoMessage() {}
 
 func (x *BucketUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1541,7 @@ func (x *BucketUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketUpload.ProtoReflect.Descriptor instead.
 func (*BucketUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BucketUpload) GetBucketId() uint64 {
@@ -1501,7 +1603,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1513,7 +1615,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,7 +1628,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Answer) GetCode() Code {
@@ -1729,7 +1831,7 @@ var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a+internal/metadata/metadatapb/recovery.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\x88\n" +
+	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a+internal/metadata/metadatapb/recovery.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xd0\n" +
 	"\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
@@ -1750,7 +1852,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\aget_job\x18\f \x01(\tH\x00R\x06getJob\x12%\n" +
 	"\rcount_results\x18\r \x01(\tH\x00R\fcountResults\x12+\n" +
 	"\x10sum_publications\x18Z \x01(\tH\x00R\x0fsumPublications\x128\n" +
-	"\tlist_jobs\x18\x0e \x01(\v2\x19.mobula.metadata.ListJobsH\x00R\blistJobs\x12A\n" +
+	"\tlist_jobs\x18\x0e \x01(\v2\x19.mobula.metadata.ListJobsH\x00R\blistJobs\x12F\n" +
+	"\x0escan_job_index\x18\xf4\x03 \x01(\v2\x1d.mobula.metadata.ScanJobIndexH\x00R\fscanJobIndex\x12A\n" +
 	"\fscan_results\x18\x0f \x01(\v2\x1c.mobula.metadata.ScanResultsH\x00R\vscanResults\x12!\n" +
 	"\vscan_copies\x18\x10 \x01(\aH\x00R\n" +
 	"scanCopies\x12>\n" +
@@ -1801,7 +1904,14 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x1f\n" +
 	"\vactive_only\x18\x02 \x01(\bR\n" +
 	"activeOnly\x12!\n" +
-	"\fremoved_only\x18\x03 \x01(\bR\vremovedOnly\"\x9c\x01\n" +
+	"\fremoved_only\x18\x03 \x01(\bR\vremovedOnly\"\xb5\x01\n" +
+	"\fScanJobIndex\x12\x19\n" +
+	"\bowner_id\x18\x01 \x01(\x04R\aownerId\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
+	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12\"\n" +
+	"\rafter_unix_ms\x18\x05 \x01(\x03R\vafterUnixMs\x12\x19\n" +
+	"\bafter_id\x18\x06 \x01(\tR\aafterId\"\x9c\x01\n" +
 	"\vScanResults\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12!\n" +
@@ -1896,7 +2006,7 @@ func file_internal_metadata_metadatapb_query_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_query_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_metadata_metadatapb_query_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(Table)(0),               // 0: mobula.metadata.Table
 	(OwnerKind)(0),           // 1: mobula.metadata.OwnerKind
@@ -1912,33 +2022,34 @@ var file_internal_metadata_metadatapb_query_proto_goTypes = []any{
 	(*PinQuery)(nil),         // 11: mobula.metadata.PinQuery
 	(*JobOutput)(nil),        // 12: mobula.metadata.JobOutput
 	(*ListJobs)(nil),         // 13: mobula.metadata.ListJobs
-	(*ScanResults)(nil),      // 14: mobula.metadata.ScanResults
-	(*Lookup)(nil),           // 15: mobula.metadata.Lookup
-	(*BlobRecord)(nil),       // 16: mobula.metadata.BlobRecord
-	(*BucketUpload)(nil),     // 17: mobula.metadata.BucketUpload
-	(*Answer)(nil),           // 18: mobula.metadata.Answer
-	(*CopyList)(nil),         // 19: mobula.metadata.CopyList
-	(*blobpb.WriteID)(nil),   // 20: mobula.blob.WriteID
-	(*Attempt)(nil),          // 21: mobula.metadata.Attempt
-	(*NamedKey)(nil),         // 22: mobula.metadata.NamedKey
-	(*BucketRef)(nil),        // 23: mobula.metadata.BucketRef
-	(*UploadName)(nil),       // 24: mobula.metadata.UploadName
-	(Code)(0),                // 25: mobula.metadata.Code
-	(*Object)(nil),           // 26: mobula.metadata.Object
-	(*blobpb.Blob)(nil),      // 27: mobula.blob.Blob
-	(*blobpb.Copy)(nil),      // 28: mobula.blob.Copy
-	(*Upload)(nil),           // 29: mobula.metadata.Upload
-	(*Part)(nil),             // 30: mobula.metadata.Part
-	(*PinnedObject)(nil),     // 31: mobula.metadata.PinnedObject
-	(*Job)(nil),              // 32: mobula.metadata.Job
-	(*PhaseCount)(nil),       // 33: mobula.metadata.PhaseCount
-	(*TaskResult)(nil),       // 34: mobula.metadata.TaskResult
-	(*Writer)(nil),           // 35: mobula.metadata.Writer
-	(*Pin)(nil),              // 36: mobula.metadata.Pin
-	(*BucketState)(nil),      // 37: mobula.metadata.BucketState
-	(*ClockGap)(nil),         // 38: mobula.metadata.ClockGap
-	(*Reservation)(nil),      // 39: mobula.metadata.Reservation
-	(*RecoveryState)(nil),    // 40: mobula.metadata.RecoveryState
+	(*ScanJobIndex)(nil),     // 14: mobula.metadata.ScanJobIndex
+	(*ScanResults)(nil),      // 15: mobula.metadata.ScanResults
+	(*Lookup)(nil),           // 16: mobula.metadata.Lookup
+	(*BlobRecord)(nil),       // 17: mobula.metadata.BlobRecord
+	(*BucketUpload)(nil),     // 18: mobula.metadata.BucketUpload
+	(*Answer)(nil),           // 19: mobula.metadata.Answer
+	(*CopyList)(nil),         // 20: mobula.metadata.CopyList
+	(*blobpb.WriteID)(nil),   // 21: mobula.blob.WriteID
+	(*Attempt)(nil),          // 22: mobula.metadata.Attempt
+	(*NamedKey)(nil),         // 23: mobula.metadata.NamedKey
+	(*BucketRef)(nil),        // 24: mobula.metadata.BucketRef
+	(*UploadName)(nil),       // 25: mobula.metadata.UploadName
+	(Code)(0),                // 26: mobula.metadata.Code
+	(*Object)(nil),           // 27: mobula.metadata.Object
+	(*blobpb.Blob)(nil),      // 28: mobula.blob.Blob
+	(*blobpb.Copy)(nil),      // 29: mobula.blob.Copy
+	(*Upload)(nil),           // 30: mobula.metadata.Upload
+	(*Part)(nil),             // 31: mobula.metadata.Part
+	(*PinnedObject)(nil),     // 32: mobula.metadata.PinnedObject
+	(*Job)(nil),              // 33: mobula.metadata.Job
+	(*PhaseCount)(nil),       // 34: mobula.metadata.PhaseCount
+	(*TaskResult)(nil),       // 35: mobula.metadata.TaskResult
+	(*Writer)(nil),           // 36: mobula.metadata.Writer
+	(*Pin)(nil),              // 37: mobula.metadata.Pin
+	(*BucketState)(nil),      // 38: mobula.metadata.BucketState
+	(*ClockGap)(nil),         // 39: mobula.metadata.ClockGap
+	(*Reservation)(nil),      // 40: mobula.metadata.Reservation
+	(*RecoveryState)(nil),    // 41: mobula.metadata.RecoveryState
 }
 var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	6,  // 0: mobula.metadata.Query.get_objects:type_name -> mobula.metadata.KeyList
@@ -1949,53 +2060,54 @@ var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	11, // 5: mobula.metadata.Query.get_pinned:type_name -> mobula.metadata.PinQuery
 	11, // 6: mobula.metadata.Query.match_selectors:type_name -> mobula.metadata.PinQuery
 	13, // 7: mobula.metadata.Query.list_jobs:type_name -> mobula.metadata.ListJobs
-	14, // 8: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
-	5,  // 9: mobula.metadata.Query.scan_garbage:type_name -> mobula.metadata.NodeList
-	19, // 10: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
-	0,  // 11: mobula.metadata.Query.scan_table:type_name -> mobula.metadata.Table
-	20, // 12: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
-	8,  // 13: mobula.metadata.Query.list_versions:type_name -> mobula.metadata.ListVersions
-	4,  // 14: mobula.metadata.Query.find_foreign_fence:type_name -> mobula.metadata.FindForeignFence
-	21, // 15: mobula.metadata.FindForeignFence.attempt:type_name -> mobula.metadata.Attempt
-	22, // 16: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
-	23, // 17: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
-	7,  // 18: mobula.metadata.ListVersions.keys:type_name -> mobula.metadata.ListObjects
-	23, // 19: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
-	24, // 20: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
-	23, // 21: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
-	24, // 22: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
-	22, // 23: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
-	22, // 24: mobula.metadata.PinQuery.writer_scope:type_name -> mobula.metadata.NamedKey
-	25, // 25: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
-	26, // 26: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
-	1,  // 27: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
-	27, // 28: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
-	28, // 29: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
-	29, // 30: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
-	25, // 31: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
-	15, // 32: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
-	26, // 33: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
-	17, // 34: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
-	30, // 35: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
-	31, // 36: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
-	12, // 37: mobula.metadata.Answer.job_outputs:type_name -> mobula.metadata.JobOutput
-	32, // 38: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
-	33, // 39: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
-	34, // 40: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
-	16, // 41: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
-	28, // 42: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
-	2,  // 43: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
-	35, // 44: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
-	36, // 45: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
-	37, // 46: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
-	38, // 47: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
-	39, // 48: mobula.metadata.Answer.reservations:type_name -> mobula.metadata.Reservation
-	40, // 49: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	14, // 8: mobula.metadata.Query.scan_job_index:type_name -> mobula.metadata.ScanJobIndex
+	15, // 9: mobula.metadata.Query.scan_results:type_name -> mobula.metadata.ScanResults
+	5,  // 10: mobula.metadata.Query.scan_garbage:type_name -> mobula.metadata.NodeList
+	20, // 11: mobula.metadata.Query.classify_copies:type_name -> mobula.metadata.CopyList
+	0,  // 12: mobula.metadata.Query.scan_table:type_name -> mobula.metadata.Table
+	21, // 13: mobula.metadata.Query.wait_for_mutation:type_name -> mobula.blob.WriteID
+	8,  // 14: mobula.metadata.Query.list_versions:type_name -> mobula.metadata.ListVersions
+	4,  // 15: mobula.metadata.Query.find_foreign_fence:type_name -> mobula.metadata.FindForeignFence
+	22, // 16: mobula.metadata.FindForeignFence.attempt:type_name -> mobula.metadata.Attempt
+	23, // 17: mobula.metadata.KeyList.keys:type_name -> mobula.metadata.NamedKey
+	24, // 18: mobula.metadata.ListObjects.bucket:type_name -> mobula.metadata.BucketRef
+	7,  // 19: mobula.metadata.ListVersions.keys:type_name -> mobula.metadata.ListObjects
+	24, // 20: mobula.metadata.GetUpload.bucket:type_name -> mobula.metadata.BucketRef
+	25, // 21: mobula.metadata.GetUpload.upload:type_name -> mobula.metadata.UploadName
+	24, // 22: mobula.metadata.ListUploads.bucket:type_name -> mobula.metadata.BucketRef
+	25, // 23: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
+	23, // 24: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
+	23, // 25: mobula.metadata.PinQuery.writer_scope:type_name -> mobula.metadata.NamedKey
+	26, // 26: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
+	27, // 27: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
+	1,  // 28: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
+	28, // 29: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
+	29, // 30: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
+	30, // 31: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
+	26, // 32: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
+	16, // 33: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
+	27, // 34: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
+	18, // 35: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
+	31, // 36: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
+	32, // 37: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
+	12, // 38: mobula.metadata.Answer.job_outputs:type_name -> mobula.metadata.JobOutput
+	33, // 39: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
+	34, // 40: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
+	35, // 41: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
+	17, // 42: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
+	29, // 43: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
+	2,  // 44: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
+	36, // 45: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
+	37, // 46: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
+	38, // 47: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
+	39, // 48: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
+	40, // 49: mobula.metadata.Answer.reservations:type_name -> mobula.metadata.Reservation
+	41, // 50: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }
@@ -2019,6 +2131,7 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		(*Query_CountResults)(nil),
 		(*Query_SumPublications)(nil),
 		(*Query_ListJobs)(nil),
+		(*Query_ScanJobIndex)(nil),
 		(*Query_ScanResults)(nil),
 		(*Query_ScanCopies)(nil),
 		(*Query_ScanGarbage)(nil),
@@ -2029,14 +2142,14 @@ func file_internal_metadata_metadatapb_query_proto_init() {
 		(*Query_ListVersions)(nil),
 		(*Query_FindForeignFence)(nil),
 	}
-	file_internal_metadata_metadatapb_query_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_metadata_metadatapb_query_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_query_proto_rawDesc), len(file_internal_metadata_metadatapb_query_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1353,7 +1353,9 @@ type Job struct {
 	// Unless zero, put_job is rejected in any term of the shard but the one with this nonce. It is not stored.
 	RequiredNonce uint64 `protobuf:"fixed64,6,opt,name=required_nonce,json=requiredNonce,proto3" json:"required_nonce,omitempty"`
 	// The job is a tombstone, and only ListJobs.removed_only lists it. Since format version 3.
-	Removed       bool `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"`
+	Removed bool `protobuf:"varint,7,opt,name=removed,proto3" json:"removed,omitempty"`
+	// Unset if listings leave the job out, and before format version 4.
+	IndexEntry    *JobIndexEntry `protobuf:"bytes,500,opt,name=index_entry,json=indexEntry,proto3" json:"index_entry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1439,75 @@ func (x *Job) GetRemoved() bool {
 	return false
 }
 
+func (x *Job) GetIndexEntry() *JobIndexEntry {
+	if x != nil {
+		return x.IndexEntry
+	}
+	return nil
+}
+
+// JobIndexEntry has the fields of a job's body by which listings select and sort.
+type JobIndexEntry struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SubmittedUnixMs int64                  `protobuf:"varint,1,opt,name=submitted_unix_ms,json=submittedUnixMs,proto3" json:"submitted_unix_ms,omitempty"`
+	// Not zero.
+	State         uint32 `protobuf:"varint,2,opt,name=state,proto3" json:"state,omitempty"`
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobIndexEntry) Reset() {
+	*x = JobIndexEntry{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobIndexEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobIndexEntry) ProtoMessage() {}
+
+func (x *JobIndexEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobIndexEntry.ProtoReflect.Descriptor instead.
+func (*JobIndexEntry) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *JobIndexEntry) GetSubmittedUnixMs() int64 {
+	if x != nil {
+		return x.SubmittedUnixMs
+	}
+	return 0
+}
+
+func (x *JobIndexEntry) GetState() uint32 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *JobIndexEntry) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // TaskResult is the one committed outcome of a task. It lives in the shard of
 // (output_bucket_id, output_key), whether or not the task succeeded.
 type TaskResult struct {
@@ -1465,7 +1536,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1548,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1561,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TaskResult) GetJobId() string {
@@ -1583,7 +1654,7 @@ type OutputRange struct {
 
 func (x *OutputRange) Reset() {
 	*x = OutputRange{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +1666,7 @@ func (x *OutputRange) String() string {
 func (*OutputRange) ProtoMessage() {}
 
 func (x *OutputRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +1679,7 @@ func (x *OutputRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
 func (*OutputRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *OutputRange) GetOffset() int64 {
@@ -1645,7 +1716,7 @@ type OutputNaming struct {
 
 func (x *OutputNaming) Reset() {
 	*x = OutputNaming{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1728,7 @@ func (x *OutputNaming) String() string {
 func (*OutputNaming) ProtoMessage() {}
 
 func (x *OutputNaming) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1741,7 @@ func (x *OutputNaming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputNaming.ProtoReflect.Descriptor instead.
 func (*OutputNaming) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutputNaming) GetBucketId() uint64 {
@@ -1824,7 +1895,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12/\n" +
 	"\x06object\x18\x03 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\rR\bposition\"\xb9\x01\n" +
+	"\bposition\x18\x04 \x01(\rR\bposition\"\xfb\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12\x1a\n" +
@@ -1832,7 +1903,13 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x06active\x18\x04 \x01(\bR\x06active\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12%\n" +
 	"\x0erequired_nonce\x18\x06 \x01(\x06R\rrequiredNonce\x12\x18\n" +
-	"\aremoved\x18\a \x01(\bR\aremoved\"\x83\x03\n" +
+	"\aremoved\x18\a \x01(\bR\aremoved\x12@\n" +
+	"\vindex_entry\x18\xf4\x03 \x01(\v2\x1e.mobula.metadata.JobIndexEntryR\n" +
+	"indexEntry\"e\n" +
+	"\rJobIndexEntry\x12*\n" +
+	"\x11submitted_unix_ms\x18\x01 \x01(\x03R\x0fsubmittedUnixMs\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\rR\x05state\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"\x83\x03\n" +
 	"\n" +
 	"TaskResult\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
@@ -1873,7 +1950,7 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_records_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*BucketRef)(nil),         // 0: mobula.metadata.BucketRef
 	(*Pair)(nil),              // 1: mobula.metadata.Pair
@@ -1892,41 +1969,43 @@ var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(*NamedKey)(nil),          // 14: mobula.metadata.NamedKey
 	(*PinnedObject)(nil),      // 15: mobula.metadata.PinnedObject
 	(*Job)(nil),               // 16: mobula.metadata.Job
-	(*TaskResult)(nil),        // 17: mobula.metadata.TaskResult
-	(*OutputRange)(nil),       // 18: mobula.metadata.OutputRange
-	(*OutputNaming)(nil),      // 19: mobula.metadata.OutputNaming
-	(clusterpb.Versioning)(0), // 20: mobula.cluster.Versioning
-	(*blobpb.WriteID)(nil),    // 21: mobula.blob.WriteID
-	(*blobpb.Blob)(nil),       // 22: mobula.blob.Blob
+	(*JobIndexEntry)(nil),     // 17: mobula.metadata.JobIndexEntry
+	(*TaskResult)(nil),        // 18: mobula.metadata.TaskResult
+	(*OutputRange)(nil),       // 19: mobula.metadata.OutputRange
+	(*OutputNaming)(nil),      // 20: mobula.metadata.OutputNaming
+	(clusterpb.Versioning)(0), // 21: mobula.cluster.Versioning
+	(*blobpb.WriteID)(nil),    // 22: mobula.blob.WriteID
+	(*blobpb.Blob)(nil),       // 23: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	20, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
-	21, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
+	21, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
+	22, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
 	1,  // 2: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
 	1,  // 3: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
 	2,  // 4: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
 	3,  // 5: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
-	22, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
+	23, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
 	4,  // 7: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
 	7,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
 	6,  // 9: mobula.metadata.Object.siblings:type_name -> mobula.metadata.Siblings
-	21, // 10: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
+	22, // 10: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
 	4,  // 11: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
 	4,  // 12: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	22, // 13: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	23, // 13: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
 	2,  // 14: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
 	0,  // 15: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
 	12, // 16: mobula.metadata.Selector.rules:type_name -> mobula.metadata.MatchRules
 	0,  // 17: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
 	5,  // 18: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	21, // 19: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 20: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	18, // 21: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	17, // 19: mobula.metadata.Job.index_entry:type_name -> mobula.metadata.JobIndexEntry
+	22, // 20: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	5,  // 21: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	19, // 22: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }
@@ -1940,7 +2019,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
