@@ -31,6 +31,7 @@ func (m *Machine) putJob(job *metadatapb.Job) *metadatapb.Outcome {
 		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
 	}
 	job.Revision, job.RequiredNonce = job.Revision+1, 0
+	m.updateJobIndex(current, job)
 	if current != nil && current.Removed != job.Removed {
 		m.deleteRow(makeJobKey(current))
 	}
@@ -44,6 +45,9 @@ func (m *Machine) putJob(job *metadatapb.Job) *metadatapb.Outcome {
 }
 
 func (m *Machine) deleteJob(id string) {
+	if job := m.findJob(id); job != nil {
+		m.updateJobIndex(job, nil)
+	}
 	m.deleteRow(makeNameKey(tableJob, id))
 	m.deleteRow(makeNameKey(tableActiveJob, id))
 }

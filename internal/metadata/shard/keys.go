@@ -35,6 +35,7 @@ const (
 	tableJob              = 'j'
 	tableRemovedJob       = 'J'
 	tableActiveJob        = 'a'
+	tableJobIndex         = 'I'
 	tableJobState         = 't'
 	tableReservation      = 'R'
 	tableResult           = 'r'

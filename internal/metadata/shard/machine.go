@@ -55,6 +55,7 @@
 //	j job                          Job
 //	J job                          Job, once it has been removed
 //	a job                          empty: the job is active
+//	I owner state <name> time job  empty: a listing with these filters has the job; I alone: all jobs are indexed
 //	t job                          JobState
 //	R bucket key                   Reservation
 //	r <job> phase task             ResultRow, under its first task; a TaskResult in format version 1

@@ -68,6 +68,8 @@ func (q *queryRun) dispatchQuery() {
 		q.scanPrefixPage(prefix, func(key, _ []byte) { q.answer.Counts[0].Succeeded += int64(checksum.Compute(key[len(prefix):])) })
 	case *metadatapb.Query_ListJobs:
 		q.listJobs(operation.ListJobs)
+	case *metadatapb.Query_ScanJobIndex:
+		q.scanJobIndex(operation.ScanJobIndex)
 	case *metadatapb.Query_ScanResults:
 		q.scanResults(operation.ScanResults)
 	case *metadatapb.Query_ScanCopies:
