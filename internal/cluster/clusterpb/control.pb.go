@@ -876,6 +876,85 @@ func (x *TopologyChange) GetIsRemovalTemporary() bool {
 	return false
 }
 
+type MaintenanceChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []uint32               `protobuf:"fixed32,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// 0 ends the maintenance.
+	UntilUnixMs int64 `protobuf:"varint,2,opt,name=until_unix_ms,json=untilUnixMs,proto3" json:"until_unix_ms,omitempty"`
+	// A start is rejected unless the map has this topology version, and no node in maintenance but nodes and these.
+	BaseTopologyVersion uint64   `protobuf:"varint,3,opt,name=base_topology_version,json=baseTopologyVersion,proto3" json:"base_topology_version,omitempty"`
+	CheckedNodes        []uint32 `protobuf:"fixed32,4,rep,packed,name=checked_nodes,json=checkedNodes,proto3" json:"checked_nodes,omitempty"`
+	// If not 0, an end applies only to the nodes whose maintenance lasts until this time at most.
+	ExpiredUnixMs int64 `protobuf:"varint,5,opt,name=expired_unix_ms,json=expiredUnixMs,proto3" json:"expired_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaintenanceChange) Reset() {
+	*x = MaintenanceChange{}
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceChange) ProtoMessage() {}
+
+func (x *MaintenanceChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceChange.ProtoReflect.Descriptor instead.
+func (*MaintenanceChange) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *MaintenanceChange) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *MaintenanceChange) GetUntilUnixMs() int64 {
+	if x != nil {
+		return x.UntilUnixMs
+	}
+	return 0
+}
+
+func (x *MaintenanceChange) GetBaseTopologyVersion() uint64 {
+	if x != nil {
+		return x.BaseTopologyVersion
+	}
+	return 0
+}
+
+func (x *MaintenanceChange) GetCheckedNodes() []uint32 {
+	if x != nil {
+		return x.CheckedNodes
+	}
+	return nil
+}
+
+func (x *MaintenanceChange) GetExpiredUnixMs() int64 {
+	if x != nil {
+		return x.ExpiredUnixMs
+	}
+	return 0
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, unless the command begins a retry, and the same in every resend.
@@ -916,6 +995,7 @@ type Command struct {
 	//	*Command_SetSetting
 	//	*Command_ResumeKeys
 	//	*Command_SetSalvagePending
+	//	*Command_SetMaintenance
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -923,7 +1003,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1015,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[9]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1028,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Command) GetId() []byte {
@@ -1207,6 +1287,15 @@ func (x *Command) GetSetSalvagePending() bool {
 	return false
 }
 
+func (x *Command) GetSetMaintenance() *MaintenanceChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetMaintenance); ok {
+			return x.SetMaintenance
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1313,6 +1402,10 @@ type Command_SetSalvagePending struct {
 	SetSalvagePending bool `protobuf:"varint,81,opt,name=set_salvage_pending,json=setSalvagePending,proto3,oneof"`
 }
 
+type Command_SetMaintenance struct {
+	SetMaintenance *MaintenanceChange `protobuf:"bytes,62,opt,name=set_maintenance,json=setMaintenance,proto3,oneof"`
+}
+
 func (*Command_RegisterNode) isCommand_Operation() {}
 
 func (*Command_SetNodeState) isCommand_Operation() {}
@@ -1359,6 +1452,8 @@ func (*Command_ResumeKeys) isCommand_Operation() {}
 
 func (*Command_SetSalvagePending) isCommand_Operation() {}
 
+func (*Command_SetMaintenance) isCommand_Operation() {}
+
 // Outcome is the result of a command's first application.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1377,7 +1472,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1484,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1497,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Outcome) GetCode() uint32 {
@@ -1454,7 +1549,7 @@ type MapCursor struct {
 
 func (x *MapCursor) Reset() {
 	*x = MapCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1561,7 @@ func (x *MapCursor) String() string {
 func (*MapCursor) ProtoMessage() {}
 
 func (x *MapCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1574,7 @@ func (x *MapCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapCursor.ProtoReflect.Descriptor instead.
 func (*MapCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MapCursor) GetVersion() uint64 {
@@ -1513,7 +1608,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1620,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1633,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProposeRequest) GetCommand() *Command {
@@ -1569,7 +1664,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1676,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1689,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProposeResponse) GetOutcome() *Outcome {
@@ -1646,7 +1741,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1658,7 +1753,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1671,7 +1766,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Heartbeat) GetStatus() *NodeStatus {
@@ -1704,7 +1799,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1811,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1824,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HeartbeatResponse) GetMapVersion() uint64 {
@@ -1750,7 +1845,7 @@ type LivenessCursor struct {
 
 func (x *LivenessCursor) Reset() {
 	*x = LivenessCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1857,7 @@ func (x *LivenessCursor) String() string {
 func (*LivenessCursor) ProtoMessage() {}
 
 func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1870,7 @@ func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessCursor.ProtoReflect.Descriptor instead.
 func (*LivenessCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LivenessCursor) GetTable() uint64 {
@@ -1806,7 +1901,7 @@ type LivenessEntry struct {
 
 func (x *LivenessEntry) Reset() {
 	*x = LivenessEntry{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1913,7 @@ func (x *LivenessEntry) String() string {
 func (*LivenessEntry) ProtoMessage() {}
 
 func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +1926,7 @@ func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessEntry.ProtoReflect.Descriptor instead.
 func (*LivenessEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LivenessEntry) GetNode() uint32 {
@@ -1873,7 +1968,7 @@ type LivenessDelta struct {
 
 func (x *LivenessDelta) Reset() {
 	*x = LivenessDelta{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1980,7 @@ func (x *LivenessDelta) String() string {
 func (*LivenessDelta) ProtoMessage() {}
 
 func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1993,7 @@ func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessDelta.ProtoReflect.Descriptor instead.
 func (*LivenessDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LivenessDelta) GetCursor() *LivenessCursor {
@@ -1929,7 +2024,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2036,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2049,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *WatchRequest) GetMap() *MapCursor {
@@ -1995,7 +2090,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2007,7 +2102,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2020,7 +2115,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchResponse) GetMap() *MapDelta {
@@ -2055,7 +2150,7 @@ type BackupAmendment struct {
 
 func (x *BackupAmendment) Reset() {
 	*x = BackupAmendment{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2162,7 @@ func (x *BackupAmendment) String() string {
 func (*BackupAmendment) ProtoMessage() {}
 
 func (x *BackupAmendment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2175,7 @@ func (x *BackupAmendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupAmendment.ProtoReflect.Descriptor instead.
 func (*BackupAmendment) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupAmendment) GetKnown() *MapDelta {
@@ -2194,7 +2289,13 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x06forced\x18\x05 \x01(\bR\x06forced\x122\n" +
 	"\x15completes_site_return\x18\x06 \x01(\bR\x13completesSiteReturn\x12%\n" +
 	"\x0egeneration_sum\x18\a \x01(\x04R\rgenerationSum\x120\n" +
-	"\x14is_removal_temporary\x18\b \x01(\bR\x12isRemovalTemporary\"\x9c\r\n" +
+	"\x14is_removal_temporary\x18\b \x01(\bR\x12isRemovalTemporary\"\xce\x01\n" +
+	"\x11MaintenanceChange\x12\x14\n" +
+	"\x05nodes\x18\x01 \x03(\aR\x05nodes\x12\"\n" +
+	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\x122\n" +
+	"\x15base_topology_version\x18\x03 \x01(\x04R\x13baseTopologyVersion\x12#\n" +
+	"\rchecked_nodes\x18\x04 \x03(\aR\fcheckedNodes\x12&\n" +
+	"\x0fexpired_unix_ms\x18\x05 \x01(\x03R\rexpiredUnixMs\"\xea\r\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -2229,7 +2330,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"setSetting\x12?\n" +
 	"\vresume_keys\x18P \x01(\v2\x1c.mobula.cluster.KeySelectionH\x00R\n" +
 	"resumeKeys\x120\n" +
-	"\x13set_salvage_pending\x18Q \x01(\bH\x00R\x11setSalvagePendingB\v\n" +
+	"\x13set_salvage_pending\x18Q \x01(\bH\x00R\x11setSalvagePending\x12L\n" +
+	"\x0fset_maintenance\x18> \x01(\v2!.mobula.cluster.MaintenanceChangeH\x00R\x0esetMaintenanceB\v\n" +
 	"\toperation\"\xa1\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -2298,7 +2400,7 @@ func file_internal_cluster_clusterpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*Settings)(nil),          // 0: mobula.cluster.Settings
 	(*Group)(nil),             // 1: mobula.cluster.Group
@@ -2309,85 +2411,87 @@ var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*KeySelection)(nil),      // 6: mobula.cluster.KeySelection
 	(*AccessKeyList)(nil),     // 7: mobula.cluster.AccessKeyList
 	(*TopologyChange)(nil),    // 8: mobula.cluster.TopologyChange
-	(*Command)(nil),           // 9: mobula.cluster.Command
-	(*Outcome)(nil),           // 10: mobula.cluster.Outcome
-	(*MapCursor)(nil),         // 11: mobula.cluster.MapCursor
-	(*ProposeRequest)(nil),    // 12: mobula.cluster.ProposeRequest
-	(*ProposeResponse)(nil),   // 13: mobula.cluster.ProposeResponse
-	(*Heartbeat)(nil),         // 14: mobula.cluster.Heartbeat
-	(*HeartbeatResponse)(nil), // 15: mobula.cluster.HeartbeatResponse
-	(*LivenessCursor)(nil),    // 16: mobula.cluster.LivenessCursor
-	(*LivenessEntry)(nil),     // 17: mobula.cluster.LivenessEntry
-	(*LivenessDelta)(nil),     // 18: mobula.cluster.LivenessDelta
-	(*WatchRequest)(nil),      // 19: mobula.cluster.WatchRequest
-	(*WatchResponse)(nil),     // 20: mobula.cluster.WatchResponse
-	(*BackupAmendment)(nil),   // 21: mobula.cluster.BackupAmendment
-	(*Node)(nil),              // 22: mobula.cluster.Node
-	(*User)(nil),              // 23: mobula.cluster.User
-	(*AccessKey)(nil),         // 24: mobula.cluster.AccessKey
-	(*Bucket)(nil),            // 25: mobula.cluster.Bucket
-	(*UserGroup)(nil),         // 26: mobula.cluster.UserGroup
-	(*Grant)(nil),             // 27: mobula.cluster.Grant
-	(*Quota)(nil),             // 28: mobula.cluster.Quota
-	(*OperatorSetting)(nil),   // 29: mobula.cluster.OperatorSetting
-	(*AccessChange)(nil),      // 30: mobula.cluster.AccessChange
-	(*NodeStatus)(nil),        // 31: mobula.cluster.NodeStatus
+	(*MaintenanceChange)(nil), // 9: mobula.cluster.MaintenanceChange
+	(*Command)(nil),           // 10: mobula.cluster.Command
+	(*Outcome)(nil),           // 11: mobula.cluster.Outcome
+	(*MapCursor)(nil),         // 12: mobula.cluster.MapCursor
+	(*ProposeRequest)(nil),    // 13: mobula.cluster.ProposeRequest
+	(*ProposeResponse)(nil),   // 14: mobula.cluster.ProposeResponse
+	(*Heartbeat)(nil),         // 15: mobula.cluster.Heartbeat
+	(*HeartbeatResponse)(nil), // 16: mobula.cluster.HeartbeatResponse
+	(*LivenessCursor)(nil),    // 17: mobula.cluster.LivenessCursor
+	(*LivenessEntry)(nil),     // 18: mobula.cluster.LivenessEntry
+	(*LivenessDelta)(nil),     // 19: mobula.cluster.LivenessDelta
+	(*WatchRequest)(nil),      // 20: mobula.cluster.WatchRequest
+	(*WatchResponse)(nil),     // 21: mobula.cluster.WatchResponse
+	(*BackupAmendment)(nil),   // 22: mobula.cluster.BackupAmendment
+	(*Node)(nil),              // 23: mobula.cluster.Node
+	(*User)(nil),              // 24: mobula.cluster.User
+	(*AccessKey)(nil),         // 25: mobula.cluster.AccessKey
+	(*Bucket)(nil),            // 26: mobula.cluster.Bucket
+	(*UserGroup)(nil),         // 27: mobula.cluster.UserGroup
+	(*Grant)(nil),             // 28: mobula.cluster.Grant
+	(*Quota)(nil),             // 29: mobula.cluster.Quota
+	(*OperatorSetting)(nil),   // 30: mobula.cluster.OperatorSetting
+	(*AccessChange)(nil),      // 31: mobula.cluster.AccessChange
+	(*NodeStatus)(nil),        // 32: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
 	1,  // 1: mobula.cluster.Row.group:type_name -> mobula.cluster.Group
-	22, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
-	23, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
-	24, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
-	25, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
-	26, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
-	27, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
-	28, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
-	29, // 9: mobula.cluster.Row.operator_setting:type_name -> mobula.cluster.OperatorSetting
+	23, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
+	24, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
+	25, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
+	26, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
+	27, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
+	28, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
+	29, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
+	30, // 9: mobula.cluster.Row.operator_setting:type_name -> mobula.cluster.OperatorSetting
 	2,  // 10: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	23, // 11: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	24, // 12: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	24, // 13: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
+	24, // 11: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	25, // 12: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	25, // 13: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
 	1,  // 14: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
 	2,  // 15: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	22, // 16: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	22, // 17: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	23, // 16: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	23, // 17: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
 	1,  // 18: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
 	0,  // 19: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	25, // 20: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	26, // 20: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
 	4,  // 21: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
 	4,  // 22: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	25, // 23: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	26, // 23: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
 	5,  // 24: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	24, // 25: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	25, // 25: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
 	7,  // 26: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
-	30, // 27: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
+	31, // 27: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
 	8,  // 28: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	25, // 29: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
-	25, // 30: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	22, // 31: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
-	29, // 32: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
+	26, // 29: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
+	26, // 30: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
+	23, // 31: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
+	30, // 32: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
 	6,  // 33: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
-	2,  // 34: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	9,  // 35: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	11, // 36: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	10, // 37: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 38: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	31, // 39: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	31, // 40: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	16, // 41: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	17, // 42: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	11, // 43: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	16, // 44: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 45: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	18, // 46: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	3,  // 47: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
-	5,  // 48: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	9,  // 34: mobula.cluster.Command.set_maintenance:type_name -> mobula.cluster.MaintenanceChange
+	2,  // 35: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	10, // 36: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	12, // 37: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	11, // 38: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 39: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	32, // 40: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	32, // 41: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	17, // 42: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	18, // 43: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	12, // 44: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	17, // 45: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 46: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	19, // 47: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	3,  // 48: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
+	5,  // 49: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -2410,7 +2514,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Row_Quota)(nil),
 		(*Row_OperatorSetting)(nil),
 	}
-	file_internal_cluster_clusterpb_control_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_cluster_clusterpb_control_proto_msgTypes[10].OneofWrappers = []any{
 		(*Command_RegisterNode)(nil),
 		(*Command_SetNodeState)(nil),
 		(*Command_SetReplicas)(nil),
@@ -2434,6 +2538,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_SetSetting)(nil),
 		(*Command_ResumeKeys)(nil),
 		(*Command_SetSalvagePending)(nil),
+		(*Command_SetMaintenance)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2441,7 +2546,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_control_proto_rawDesc), len(file_internal_cluster_clusterpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

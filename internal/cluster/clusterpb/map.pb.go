@@ -197,8 +197,12 @@ type Node struct {
 	Cordoned bool `protobuf:"varint,61,opt,name=cordoned,proto3" json:"cordoned,omitempty"`
 	// The time of the removal, by the clock of its proposer. Absent before format version 3.
 	RemovedUnixMs int64 `protobuf:"varint,62,opt,name=removed_unix_ms,json=removedUnixMs,proto3" json:"removed_unix_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The nodes that fail together. A name belongs to one site. Empty if unknown.
+	Rack string `protobuf:"bytes,63,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Not 0 while the node is in maintenance. The control group's leader ends that at this time, by its own clock.
+	MaintenanceUntilUnixMs int64 `protobuf:"varint,64,opt,name=maintenance_until_unix_ms,json=maintenanceUntilUnixMs,proto3" json:"maintenance_until_unix_ms,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -311,6 +315,20 @@ func (x *Node) GetCordoned() bool {
 func (x *Node) GetRemovedUnixMs() int64 {
 	if x != nil {
 		return x.RemovedUnixMs
+	}
+	return 0
+}
+
+func (x *Node) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *Node) GetMaintenanceUntilUnixMs() int64 {
+	if x != nil {
+		return x.MaintenanceUntilUnixMs
 	}
 	return 0
 }
@@ -1008,7 +1026,7 @@ var File_internal_cluster_clusterpb_map_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\n" +
-	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\x90\x03\n" +
+	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\xdf\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1021,7 +1039,9 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x0ftask_disk_bytes\x18\t \x01(\x04R\rtaskDiskBytes\x12\x18\n" +
 	"\aversion\x18< \x01(\tR\aversion\x12\x1a\n" +
 	"\bcordoned\x18= \x01(\bR\bcordoned\x12&\n" +
-	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\"\xa4\x06\n" +
+	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\x12\x12\n" +
+	"\x04rack\x18? \x01(\tR\x04rack\x129\n" +
+	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\"\xa4\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +

@@ -31,3 +31,14 @@ func (r *HostReport) FindReplica(group uint32) *ReplicaReport {
 	}
 	return nil
 }
+
+// IsInMaintenance reports whether the node is expected to stop and return.
+func (n *Node) IsInMaintenance() bool { return n.GetMaintenanceUntilUnixMs() != 0 }
+
+// RefusesTasks reports whether an operator has stopped new tasks on the node.
+func (n *Node) RefusesTasks() bool { return n.GetCordoned() || n.IsInMaintenance() }
+
+// SharesRack reports whether both nodes are known to be in one rack.
+func (n *Node) SharesRack(other *Node) bool {
+	return n.GetRack() != "" && n.GetRack() == other.GetRack()
+}

@@ -137,7 +137,7 @@ func (a *Agent) FillStatus(status *clusterpb.NodeStatus) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	status.RunningTaskCount, status.QueuedTaskCount = 0, 0
-	status.TasksStopped = a.config.Objects.Member.GetMap().GetNode(a.self.ID).GetCordoned()
+	status.TasksStopped = a.config.Objects.Member.GetMap().GetNode(a.self.ID).RefusesTasks()
 	for _, j := range a.jobs {
 		status.TasksStopped = status.TasksStopped && j.runningCount+len(j.attempts)+len(j.outcomes)+len(j.retained) == 0
 		status.RunningTaskCount += uint32(j.runningCount)

@@ -174,8 +174,8 @@ func (a *Agent) joinJob(ctx context.Context, id string) (*jobState, error) {
 
 // handleRunPiece runs a piece of another node's task on this node's copy. After any error that node runs the piece itself.
 func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb.PieceRequest) (*jobpb.PieceResponse, error) {
-	if a.config.Objects.Member.GetMap().GetNode(a.self.ID).GetCordoned() {
-		return nil, rpc.Errorf(rpc.NotReady, "node %s is cordoned", a.self.Name)
+	if a.config.Objects.Member.GetMap().GetNode(a.self.ID).RefusesTasks() {
+		return nil, rpc.Errorf(rpc.NotReady, "node %s is cordoned or in maintenance", a.self.Name)
 	}
 	j, err := a.joinJob(ctx, request.JobId)
 	if err != nil {

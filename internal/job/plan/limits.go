@@ -53,7 +53,7 @@ func ParseLimits(limits api.Limits, base *jobpb.Limits) (*jobpb.Limits, error) {
 
 // CountSlots returns how many tasks with these limits node runs at once when it has no other work.
 func CountSlots(node *clusterpb.Node, limits *jobpb.Limits) int {
-	if node.Cordoned {
+	if node.RefusesTasks() {
 		return 0
 	}
 	return countUncordonedSlots(node, limits)
