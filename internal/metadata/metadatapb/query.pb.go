@@ -1287,6 +1287,8 @@ type ScanResults struct {
 	// The caller only reads this partition of the outputs. The scan leaves out the shuffle outputs in which
 	// it is empty, and the bodies of results. Those of format version 1 are returned whole.
 	ReadPartition *uint32 `protobuf:"varint,4,opt,name=read_partition,json=readPartition,proto3,oneof" json:"read_partition,omitempty"`
+	// The scan leaves out the tasks up to this one.
+	AfterTask     []byte `protobuf:"bytes,54,opt,name=after_task,json=afterTask,proto3" json:"after_task,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1347,6 +1349,13 @@ func (x *ScanResults) GetReadPartition() uint32 {
 		return *x.ReadPartition
 	}
 	return 0
+}
+
+func (x *ScanResults) GetAfterTask() []byte {
+	if x != nil {
+		return x.AfterTask
+	}
+	return nil
 }
 
 // Lookup is the answer for one key of get_objects.
@@ -1911,12 +1920,14 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fnewest_first\x18\x04 \x01(\bR\vnewestFirst\x12\"\n" +
 	"\rafter_unix_ms\x18\x05 \x01(\x03R\vafterUnixMs\x12\x19\n" +
-	"\bafter_id\x18\x06 \x01(\tR\aafterId\"\x9c\x01\n" +
+	"\bafter_id\x18\x06 \x01(\tR\aafterId\"\xbb\x01\n" +
 	"\vScanResults\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12!\n" +
 	"\fwith_outputs\x18\x03 \x01(\bR\vwithOutputs\x12*\n" +
-	"\x0eread_partition\x18\x04 \x01(\rH\x00R\rreadPartition\x88\x01\x01B\x11\n" +
+	"\x0eread_partition\x18\x04 \x01(\rH\x00R\rreadPartition\x88\x01\x01\x12\x1d\n" +
+	"\n" +
+	"after_task\x186 \x01(\fR\tafterTaskB\x11\n" +
 	"\x0f_read_partition\"d\n" +
 	"\x06Lookup\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12/\n" +
