@@ -1,6 +1,8 @@
 package agent
 
 import (
+	"cmp"
+	"context"
 	"math"
 	"slices"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // A worker lives in an idle sandbox between its tasks, so a job has as many as it has run tasks at once. Admission bounds
@@ -172,9 +175,12 @@ func (e *execution) runWorkerCommand(key sandboxKey, task sandbox.Task) (*api.Ta
 		}
 		a.startAttempts()
 	}
-	start := time.Now()
+	start, attemptContext := time.Now(), e.ctx
+	workerContext, cancel := a.newWorkerContext(attemptContext, e.attempt.job, w)
+	e.ctx = workerContext
 	failure, err := e.runCommand(key, task)
-	if err != nil {
+	cancel()
+	if e.ctx, err = attemptContext, cmp.Or(attemptContext.Err(), err); err != nil {
 		return nil, err
 	}
 	a.mutex.Lock()
@@ -190,6 +196,23 @@ func (e *execution) runWorkerCommand(key sandboxKey, task sandbox.Task) (*api.Ta
 	failures := w.failures[key]
 	failures.count, failures.duration, failures.last = failures.count+1, failures.duration+time.Since(start), *failure
 	return failure, nil
+}
+
+// newWorkerContext ends with the job, or two starts' time after attemptContext. To end a task is to kill its worker, and
+// a slow start is the very reason for which another node takes an attempt over.
+func (a *Agent) newWorkerContext(
+	attemptContext context.Context, j *jobState, w *workerStage,
+) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(j.ctx)
+	stop := context.AfterFunc(attemptContext, func() {
+		defer cancel()
+		for start, isDue := time.Now(), false; !isDue && wait.Sleep(ctx, launchSlotTimeout) == nil; {
+			a.mutex.Lock()
+			isDue = !w.readyAt.IsZero() && time.Since(start) > 2*w.startDuration
+			a.mutex.Unlock()
+		}
+	})
+	return ctx, func() { stop(); cancel() }
 }
 
 func (w *workerStage) recordMemory(peakBytes int64) {

@@ -162,7 +162,7 @@ func (w *workerProcess) checkProgress() (err error) {
 	case w.task == nil:
 	case w.server.batch != nil && age > max(maxSequentialDuration, w.startDuration):
 		w.isVoid = true
-	case w.pipes.stdin >= 0 && w.stall.isWaitingForStdin(w.pipes.stdin):
+	case w.pipes.stdin >= 0 && w.stall.isWaitingForStdin(w.pipes.stdin) && !w.pipes.hasUnreadStdout():
 		err = w.observeOrder()
 		w.pipes.closeStdin()
 	}

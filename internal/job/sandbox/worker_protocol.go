@@ -141,6 +141,11 @@ func (p *workerPipes) receive() (isComplete bool) {
 	return true
 }
 
+func (p *workerPipes) hasUnreadStdout() bool {
+	size, _ := unix.IoctlGetUint32(p.stdout, unix.TIOCINQ)
+	return size > 0
+}
+
 func (p *workerPipes) closeStdin() {
 	closeAll(p.stdin)
 	p.stdin = -1

@@ -86,6 +86,11 @@ func (t *workerTask) encodeLine() ([]byte, error) {
 	}
 	for _, assignment := range t.request.Variables {
 		name, value, _ := strings.Cut(assignment, "=")
+		// Only a cell with objects has a directory of its name. Any other value is text, whatever it looks like.
+		directory := inputPath + "/" + name
+		if isInDirectory(value, directory) && unix.Access(directory, unix.X_OK) == nil {
+			value = t.getInputPath(value)
+		}
 		line.Variables[name] = value
 	}
 	return line.encode()
