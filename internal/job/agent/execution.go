@@ -332,7 +332,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (*jobpb.Fai
 		if next.Report = &report; j.shell == nil {
 			next.FileDirectory = e.agent.config.Directory
 		}
-		next.ObservesStdin = j.observesStdin.Load()
+		next.ObservesStdin, next.DeclinesStreams = j.observesStdin.Load(), e.attempt.task.DeclinesStreams
 		key := e.attempt.getSandboxKey(stage.FirstPhase + uint32(index))
 		runCommand := e.runCommand
 		if key.worker != nil {
@@ -342,6 +342,9 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (*jobpb.Fai
 		if errors.Is(err, sandbox.ErrUnknownStdinReaders) {
 			j.observesStdin.Store(true)
 			err = replacementError{proto.CloneOf(&e.attempt.task)}
+		} else if errors.Is(err, sandbox.ErrStreamDeclined) {
+			replacement := proto.CloneOf(&e.attempt.task)
+			replacement.DeclinesStreams, err = true, replacementError{replacement}
 		}
 		if e.addReport(&report); index == 0 {
 			e.inputReads = report.InputReads

@@ -128,7 +128,16 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 	// An empty input runs once, as it does unsplit.
 	if content := input.getFile(getPieceName(request.Input.Key)); request.IsFirst || content.Path != "" || len(content.Data) > 0 {
 		t := &attempt{job: j, task: jobpb.Task{Input: request.Input, RaisedMemoryBytes: request.RaisedMemoryBytes}, ctx: ctx}
-		response.Result, err = (&execution{agent: a, attempt: t, plan: j.plan, ctx: ctx, piece: &content}).produceOutput(output)
+		run := func() (*jobpb.Result, error) {
+			return (&execution{agent: a, attempt: t, plan: j.plan, ctx: ctx, piece: &content}).produceOutput(output)
+		}
+		response.Result, err = run()
+		// Nothing has left the node, so the piece needs no new attempt of its task.
+		if replacement, ok := errors.AsType[replacementError](err); ok && replacement.task.DeclinesStreams {
+			output.remove()
+			output, t.task.DeclinesStreams = a.newSpool(), true
+			response.Result, err = run()
+		}
 		if err = cmp.Or(err, input.verifyContent()); err != nil {
 			a.discardStagedFiles(t)
 		}

@@ -40,7 +40,7 @@ func (e *execution) runProcesses(stages []stage, input, output *interpreter.Chan
 		if err != nil {
 			return err
 		}
-		if previous != input {
+		if previous != nil && previous.Kind == interpreter.OpenFile {
 			unix.Close(previous.Descriptor)
 		}
 		if next != output {

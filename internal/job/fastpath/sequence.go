@@ -15,7 +15,7 @@ import (
 
 // changesFilters reports whether the environment's NAME=VALUE may change what the program of a filter does.
 func changesFilters(assignment string) bool {
-	return assignment != "LC_ALL=C" && slices.ContainsFunc([]string{"LC_ALL=", "LD_", "GLIBC_", "GREP_", "GZIP=", "POSIX", "_POSIX"},
+	return assignment != "LC_ALL=C" && slices.ContainsFunc([]string{"LC_ALL=", "LD_", "GLIBC_", "GREP_", "GZIP=", "PIGZ=", "POSIX", "_POSIX"},
 		func(prefix string) bool { return strings.HasPrefix(assignment, prefix) })
 }
 

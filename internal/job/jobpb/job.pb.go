@@ -2450,8 +2450,10 @@ type Task struct {
 	Group *Group `protobuf:"bytes,490,opt,name=group,proto3" json:"group,omitempty"`
 	// Unless zero, an attempt has exceeded its memory limit, and each command has at least this much.
 	RaisedMemoryBytes uint64 `protobuf:"varint,500,opt,name=raised_memory_bytes,json=raisedMemoryBytes,proto3" json:"raised_memory_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// An attempt has ended with sandbox.ErrStreamDeclined.
+	DeclinesStreams bool `protobuf:"varint,510,opt,name=declines_streams,json=declinesStreams,proto3" json:"declines_streams,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Task) Reset() {
@@ -2573,6 +2575,13 @@ func (x *Task) GetRaisedMemoryBytes() uint64 {
 		return x.RaisedMemoryBytes
 	}
 	return 0
+}
+
+func (x *Task) GetDeclinesStreams() bool {
+	if x != nil {
+		return x.DeclinesStreams
+	}
+	return false
 }
 
 // Row is a row of --tasks or an input, with one value of each --each.
@@ -4337,7 +4346,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tfile_keys\x18\x04 \x03(\tR\bfileKeys\x12;\n" +
 	"\routput_bucket\x18\x05 \x01(\v2\x16.mobula.cluster.BucketR\foutputBucket\x12\x1d\n" +
 	"\n" +
-	"output_key\x18\x06 \x01(\tR\toutputKeyJ\x04\b\a\x10\b\"\xf5\x03\n" +
+	"output_key\x18\x06 \x01(\tR\toutputKeyJ\x04\b\a\x10\b\"\xa1\x04\n" +
 	"\x04Task\x12\x14\n" +
 	"\x05stage\x18\x01 \x01(\rR\x05stage\x123\n" +
 	"\x05input\x18\x02 \x01(\v2\x1d.mobula.metadata.PinnedObjectR\x05input\x129\n" +
@@ -4351,7 +4360,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\ais_init\x18Z \x01(\bR\x06isInit\x12!\n" +
 	"\x03row\x18\b \x01(\v2\x0f.mobula.job.RowR\x03row\x12(\n" +
 	"\x05group\x18\xea\x03 \x01(\v2\x11.mobula.job.GroupR\x05group\x12/\n" +
-	"\x13raised_memory_bytes\x18\xf4\x03 \x01(\x04R\x11raisedMemoryBytes\"\xc9\x01\n" +
+	"\x13raised_memory_bytes\x18\xf4\x03 \x01(\x04R\x11raisedMemoryBytes\x12*\n" +
+	"\x10declines_streams\x18\xfe\x03 \x01(\bR\x0fdeclinesStreams\"\xc9\x01\n" +
 	"\x03Row\x12\x1c\n" +
 	"\tvariables\x18\x01 \x03(\tR\tvariables\x12\x1e\n" +
 	"\n" +

@@ -78,10 +78,10 @@ func (c checkedFiles) addFiles(directory string, files []File) (err error) {
 }
 
 // checkAll checks one file after another. A task that needs a result meets any error itself.
-func (c checkedFiles) checkAll(ctx context.Context) {
+func (c checkedFiles) checkAll(ctx context.Context, skippedPaths *sync.Map) {
 	for _, path := range slices.Sorted(maps.Keys(c)) {
-		if file := c[path]; file != nil && ctx.Err() == nil {
-			_, _ = file.CheckAll(ctx)
+		if _, isSkipped := skippedPaths.Load(path); c[path] != nil && !isSkipped && ctx.Err() == nil {
+			_, _ = c[path].CheckAll(ctx)
 		}
 	}
 }
@@ -115,7 +115,7 @@ func startAssetCheck(assets []File) (*assetCheck, error) {
 	ctx, c.stop = context.WithCancel(context.Background())
 	c.uncertainPaths = slices.Collect(maps.Keys(c.files))
 	go func() {
-		c.files.checkAll(ctx)
+		c.files.checkAll(ctx, &sync.Map{})
 		<-ctx.Done()
 		c.files.close()
 	}()
@@ -150,6 +150,8 @@ type inputCheck struct {
 	observesStdin bool
 	// inlineFiles are those that the runner checks first.
 	inlineFiles []File
+	// decodedPaths are the files that a stream has begun to decode, which needs no check beside it.
+	decodedPaths sync.Map
 	// stopEarlyCheck, if set, returns when the check beside the task no longer uses files.
 	stopEarlyCheck func()
 }
@@ -185,7 +187,7 @@ func (s *Sandbox) startInputCheck(ctx context.Context, request *sandboxpb.Reques
 		var running sync.WaitGroup
 		running.Go(func() {
 			if wait.Sleep(ctx, earlyCheckDelay) == nil {
-				c.files.checkAll(ctx)
+				c.files.checkAll(ctx, &c.decodedPaths)
 			}
 		})
 		c.stopEarlyCheck = func() { cancel(); running.Wait() }
@@ -256,6 +258,9 @@ func (c *inputCheck) findDamage(ctx context.Context, reply *sandboxpb.Reply, std
 		}
 		if !isChecked {
 			continue
+		}
+		if file != nil && reads.IntactSize > 0 {
+			file.RecordIntactPrefix(reads.IntactSize)
 		}
 		damage, err := findUntestedDamage(ctx, file, reads)
 		if err != nil {

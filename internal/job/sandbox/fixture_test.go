@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"compress/gzip"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -117,6 +118,10 @@ func (s testSandbox) runTask(task Task) (string, *api.TaskError) {
 	var stdout bytes.Buffer
 	task.Stdout = &stdout
 	failure, err := s.RunTask(s.Context(), task)
+	if errors.Is(err, ErrStreamDeclined) && !task.DeclinesStreams && task.Stdin == nil {
+		task.DeclinesStreams = true
+		return s.runTask(task)
+	}
 	require.NoError(s, err, task.Command)
 	return stdout.String(), failure
 }

@@ -54,6 +54,8 @@ type runnerHandle struct {
 	affinityListener *os.File
 
 	command string
+	// decodedPaths receives those of the running request.
+	decodedPaths *sync.Map
 	// onWorkerStart is that of the current Task.
 	onWorkerStart func(time.Duration)
 }
@@ -314,6 +316,11 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 		if reply.WorkerStartNanoseconds > 0 {
 			closeAll(descriptors...)
 			h.onWorkerStart(time.Duration(reply.WorkerStartNanoseconds))
+			continue
+		}
+		if len(reply.DecodedPath) > 0 {
+			closeAll(descriptors...)
+			h.decodedPaths.Store(string(reply.DecodedPath), nil)
 			continue
 		}
 		if err := writeOutput(stdout, reply.Stdout, descriptors); err != nil {

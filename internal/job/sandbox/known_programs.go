@@ -19,7 +19,7 @@ import (
 // debianPackages names the package of each program whose name differs from it, except for those of coreutils.
 var debianPackages = map[string]string{
 	"perl": "perl-base", "xz": "xz-utils", "bunzip2": "bzip2", "bzcat": "bzip2", "cmp": "diffutils", "diff": "diffutils",
-	"column": "bsdextrautils", "rev": "util-linux",
+	"column": "bsdextrautils", "rev": "util-linux", "bgzip": "tabix",
 }
 
 // computeProgramDigest returns "" if the file cannot be read.

@@ -39,7 +39,7 @@ func (s testSandbox) requireSameAsNewProcesses(command, name string, input []byt
 	s.Helper()
 	task := Task{Command: command, Input: &File{Name: name, Data: input}, InputURL: "s3://runs/" + name}
 	actual := s.getOutcome(task)
-	task.Input = &File{Name: name, Path: s.writeBlob(input)}
+	task.Input, task.DeclinesStreams = &File{Name: name, Path: s.writeBlob(input)}, true
 	expected := s.getOutcome(task)
 	if strings.Contains(command, "$(") && expected.failure != nil && actual.failure != nil {
 		expected.failure.Stderr, actual.failure.Stderr = "", "" // Bash goes on for a moment after a stage in a subshell has failed.

@@ -19,6 +19,10 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
+// ErrStreamDeclined means that the task must run again with Task.DeclinesStreams. It has already written some of its
+// stdout, or has read from Task.Stdin.
+var ErrStreamDeclined = errors.New("the runner cannot reproduce the task's programs for this input")
+
 // File is a read-only file of a task: Data, or the node's file at Path if that is set.
 //
 // A file at Path is hard-linked, never copied, and the task sees it through an overlay (see mountPrivateView). It may
@@ -79,7 +83,9 @@ type Task struct {
 	// ObservesStdin finds the processes that read a Stdin with a StdinCheck, which slows each read of the task.
 	// Without it, RunTask may return ErrUnknownStdinReaders.
 	ObservesStdin bool
-	Sidecars      []File
+	// DeclinesStreams follows ErrStreamDeclined, which RunTask then does not return.
+	DeclinesStreams bool
+	Sidecars        []File
 	// InputTree, unless nil, is the content of $MOBULA_INPUT_DIR. It excludes Input.
 	InputTree []File
 	// InputURL is $MOBULA_INPUT.
@@ -230,6 +236,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		return nil, err
 	}
 	defer check.close()
+	request.DeclinesStreams, runner.decodedPaths = task.DeclinesStreams, &check.decodedPaths
 	var killBaseline int64
 	if runner.cgroup == nil {
 		killBaseline = s.manager.kills.getCount(maxKillCountAge)
@@ -244,6 +251,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	}
 	if !stopKill() {
 		err = ctx.Err()
+	}
+	if err == nil && runner.lastReply.IsStreamDeclined {
+		return nil, ErrStreamDeclined
 	}
 	if err == nil && request.IsWorker {
 		var assetFailure *sandboxpb.Failure

@@ -336,6 +336,8 @@ type Request struct {
 	ObservedPaths [][]byte `protobuf:"bytes,40,rep,name=observed_paths,json=observedPaths,proto3" json:"observed_paths,omitempty"`
 	// The reply's reads include those of the pipe that is stdin, under its name in /proc and with empty ranges.
 	ObservesStdin bool `protobuf:"varint,41,opt,name=observes_stdin,json=observesStdin,proto3" json:"observes_stdin,omitempty"`
+	// declines_streams makes the programs run where a stream could do their work.
+	DeclinesStreams bool `protobuf:"varint,510,opt,name=declines_streams,json=declinesStreams,proto3" json:"declines_streams,omitempty"`
 	// The command is a worker, and stays for the next such request. The request carries no descriptor.
 	IsWorker bool `protobuf:"varint,53,opt,name=is_worker,json=isWorker,proto3" json:"is_worker,omitempty"`
 	// input_name is a file of a row, which is neither stdin nor $MOBULA_INPUT_FILE.
@@ -442,6 +444,13 @@ func (x *Request) GetObservedPaths() [][]byte {
 func (x *Request) GetObservesStdin() bool {
 	if x != nil {
 		return x.ObservesStdin
+	}
+	return false
+}
+
+func (x *Request) GetDeclinesStreams() bool {
+	if x != nil {
+		return x.DeclinesStreams
 	}
 	return false
 }
@@ -605,6 +614,10 @@ type Reply struct {
 	HasTestedFailure bool     `protobuf:"varint,40,opt,name=has_tested_failure,json=hasTestedFailure,proto3" json:"has_tested_failure,omitempty"`
 	// reads has an entry for each file that the task has read, and that is not known to be intact.
 	Reads []*FileReads `protobuf:"bytes,50,rep,name=reads,proto3" json:"reads,omitempty"`
+	// A reply with decoded_path has no other field, and another follows. A stream has begun to decode that observed file.
+	DecodedPath []byte `protobuf:"bytes,510,opt,name=decoded_path,json=decodedPath,proto3" json:"decoded_path,omitempty"`
+	// The execution is void, and the runner cannot repeat it.
+	IsStreamDeclined bool `protobuf:"varint,511,opt,name=is_stream_declined,json=isStreamDeclined,proto3" json:"is_stream_declined,omitempty"`
 	// worker_start_nanoseconds is set in a reply of its own, when a new worker has read its first task.
 	// That reply carries a descriptor without a meaning, since another follows.
 	WorkerStartNanoseconds int64 `protobuf:"varint,53,opt,name=worker_start_nanoseconds,json=workerStartNanoseconds,proto3" json:"worker_start_nanoseconds,omitempty"`
@@ -748,6 +761,20 @@ func (x *Reply) GetReads() []*FileReads {
 	return nil
 }
 
+func (x *Reply) GetDecodedPath() []byte {
+	if x != nil {
+		return x.DecodedPath
+	}
+	return nil
+}
+
+func (x *Reply) GetIsStreamDeclined() bool {
+	if x != nil {
+		return x.IsStreamDeclined
+	}
+	return false
+}
+
 func (x *Reply) GetWorkerStartNanoseconds() int64 {
 	if x != nil {
 		return x.WorkerStartNanoseconds
@@ -790,8 +817,10 @@ type FileReads struct {
 	// tested are those of the checks and decompressors whose failure the command tests or ignores.
 	Tested []int64 `protobuf:"varint,2,rep,packed,name=tested,proto3" json:"tested,omitempty"`
 	// checked are those of the other processes that it tests or that only check the file, and untested all the rest.
-	Checked       []int64 `protobuf:"varint,3,rep,packed,name=checked,proto3" json:"checked,omitempty"`
-	Untested      []int64 `protobuf:"varint,4,rep,packed,name=untested,proto3" json:"untested,omitempty"`
+	Checked  []int64 `protobuf:"varint,3,rep,packed,name=checked,proto3" json:"checked,omitempty"`
+	Untested []int64 `protobuf:"varint,4,rep,packed,name=untested,proto3" json:"untested,omitempty"`
+	// A stream has found no damage in the first intact_size bytes.
+	IntactSize    int64 `protobuf:"varint,5,opt,name=intact_size,json=intactSize,proto3" json:"intact_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -852,6 +881,13 @@ func (x *FileReads) GetUntested() []int64 {
 		return x.Untested
 	}
 	return nil
+}
+
+func (x *FileReads) GetIntactSize() int64 {
+	if x != nil {
+		return x.IntactSize
+	}
+	return 0
 }
 
 type Failure struct {
@@ -955,7 +991,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
 	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
 	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
-	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xd3\x03\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xff\x03\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -967,7 +1003,8 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_input_tree\x18\x1e \x01(\bR\fhasInputTree\x12-\n" +
 	"\x05batch\x18\a \x03(\v2\x17.mobula.sandbox.RequestR\x05batch\x12%\n" +
 	"\x0eobserved_paths\x18( \x03(\fR\robservedPaths\x12%\n" +
-	"\x0eobserves_stdin\x18) \x01(\bR\robservesStdin\x12\x1b\n" +
+	"\x0eobserves_stdin\x18) \x01(\bR\robservesStdin\x12*\n" +
+	"\x10declines_streams\x18\xfe\x03 \x01(\bR\x0fdeclinesStreams\x12\x1b\n" +
 	"\tis_worker\x185 \x01(\bR\bisWorker\x12!\n" +
 	"\fis_row_input\x18\xea\x03 \x01(\bR\n" +
 	"isRowInput\x12\x1d\n" +
@@ -978,7 +1015,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
-	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xa5\x06\n" +
+	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xf8\x06\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -995,19 +1032,23 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\vis_declined\x18\b \x01(\bR\n" +
 	"isDeclined\x12,\n" +
 	"\x12has_tested_failure\x18( \x01(\bR\x10hasTestedFailure\x12/\n" +
-	"\x05reads\x182 \x03(\v2\x19.mobula.sandbox.FileReadsR\x05reads\x128\n" +
+	"\x05reads\x182 \x03(\v2\x19.mobula.sandbox.FileReadsR\x05reads\x12\"\n" +
+	"\fdecoded_path\x18\xfe\x03 \x01(\fR\vdecodedPath\x12-\n" +
+	"\x12is_stream_declined\x18\xff\x03 \x01(\bR\x10isStreamDeclined\x128\n" +
 	"\x18worker_start_nanoseconds\x185 \x01(\x03R\x16workerStartNanoseconds\x12(\n" +
 	"\x10is_start_failure\x186 \x01(\bR\x0eisStartFailure\x12:\n" +
 	"\vstart_reads\x187 \x03(\v2\x19.mobula.sandbox.FileReadsR\n" +
 	"startReads\x12*\n" +
 	"\x05files\x188 \x03(\v2\x14.mobula.sandbox.FileR\x05files\x12\x1d\n" +
 	"\n" +
-	"has_worker\x189 \x01(\bR\thasWorker\"m\n" +
+	"has_worker\x189 \x01(\bR\thasWorker\"\x8e\x01\n" +
 	"\tFileReads\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06tested\x18\x02 \x03(\x03R\x06tested\x12\x18\n" +
 	"\achecked\x18\x03 \x03(\x03R\achecked\x12\x1a\n" +
-	"\buntested\x18\x04 \x03(\x03R\buntested\"l\n" +
+	"\buntested\x18\x04 \x03(\x03R\buntested\x12\x1f\n" +
+	"\vintact_size\x18\x05 \x01(\x03R\n" +
+	"intactSize\"l\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
