@@ -132,15 +132,6 @@ func (c *Client) WaitJob(ctx context.Context, id string, options WaitOptions) (*
 	}
 }
 
-// ListJobs returns the jobs that the user may see.
-func (c *Client) ListJobs(ctx context.Context) ([]*api.JobStatus, error) {
-	reply, err := callAPI[api.JobList](ctx, c, request{method: http.MethodGet, path: "jobs"}, nil)
-	if err != nil {
-		return nil, err
-	}
-	return reply.Jobs, nil
-}
-
 // CancelJob cancels a job. Its committed outputs remain.
 func (c *Client) CancelJob(ctx context.Context, id string) error {
 	_, err := callJob[struct{}](ctx, c, id, request{method: http.MethodPost, path: "/cancel", holdTime: longHoldTime}, nil)

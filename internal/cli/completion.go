@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 )
 
@@ -56,10 +57,13 @@ func completeURL(command *cobra.Command, _ []string, typed string) ([]string, co
 
 func completeJobID(command *cobra.Command, _ []string, typed string) ([]string, cobra.ShellCompDirective) {
 	return queryCompletions(command, typed, func(ctx context.Context, connection *client.Client) (ids []string) {
-		jobs, _ := connection.ListJobs(ctx)
-		for _, job := range jobs {
-			ids = append(ids, job.ID)
-		}
+		const maxCompletedJobCount = 1000
+		_ = connection.ScanJobs(ctx, api.JobQuery{NewestFirst: true, Limit: maxCompletedJobCount}, func(page []*api.JobStatus) error {
+			for _, job := range page {
+				ids = append(ids, job.ID)
+			}
+			return nil
+		})
 		return ids
 	}), cobra.ShellCompDirectiveNoFileComp
 }

@@ -152,28 +152,3 @@ func describeTask(result *api.TaskResult) string {
 	}
 	return result.Input
 }
-
-func newJobListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "ls", Short: "List jobs", Args: cobra.NoArgs}
-	asJSON := addJSONFlag(command)
-	command.RunE = runWithClient(func(in *invocation) error {
-		jobs, err := in.client.ListJobs(in.ctx)
-		if err != nil {
-			return err
-		}
-		if *asJSON {
-			return printJSONLines(in.stdout, jobs)
-		}
-		table := newTable(in.stdout)
-		printRow(table, "ID", "STATE", "OWNER", "SUBMITTED", "INPUTS", "SUCCEEDED", "FAILED", "COMMAND")
-		for _, job := range jobs {
-			var firstCommand string
-			if len(job.Phases) > 0 {
-				firstCommand = fmt.Sprintf("%.40s", job.Phases[0].Command)
-			}
-			printRow(table, job.ID, job.State, job.Owner, formatTime(job.SubmittedAt), formatInputCount(job), job.SucceededCount, job.FailedCount, firstCommand)
-		}
-		return table.Flush()
-	})
-	return command
-}

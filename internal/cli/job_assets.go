@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/minio/crc64nvme"
 	"golang.org/x/sync/errgroup"
@@ -138,17 +139,19 @@ func uploadAsset(in *invocation, files []*assetFile, bucket string) (objectName,
 		}
 		digest, name = hash.Sum(nil), name+"/"
 	}
-	root := fmt.Sprintf("assets/%x/", digest)
+	root := fmt.Sprintf("%s%x/", api.UploadedAssetPrefix, digest)
 	progress := newProgressBar(in.stderr, formatBytes)
 	defer progress.close()
 	return objectName{bucket, root + name}, visitAssetFiles(files, func(file *assetFile, content *os.File) error {
 		key, size := root+file.name, file.info.Size()
-		if stored, err := in.client.StatRecord(in.ctx, bucket, key); err == nil && stored.Size == size && stored.Checksum == api.FormatChecksum(file.checksum) {
+		stored, err := in.client.StatRecord(in.ctx, bucket, key)
+		isStored := err == nil && stored.Size == size && stored.Checksum == api.FormatChecksum(file.checksum)
+		if isStored && time.Since(stored.ModifiedAt) < api.MaxUnrenewedAssetAge {
 			return nil
 		}
 		progress.addTotal(size)
 		options := client.UploadOptions{OnProgress: progress.addProgress, BeforeCommit: func() error { return checkUnchanged(content, file.info) }}
-		_, err := in.client.Upload(in.ctx, bucket, key, content, size, options)
+		_, err = in.client.Upload(in.ctx, bucket, key, content, size, options)
 		return err
 	})
 }

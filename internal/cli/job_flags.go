@@ -59,6 +59,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	f.assets = addSandboxFlags(command, &f.spec.Image, &f.spec.Init, &f.spec.Sidecars, &f.spec.Environment, &f.spec.Limits)
 	addPhaseSettingFlags(flags, &f.spec)
 	addMaximumFlags(flags, &f.spec.MaxTasks, &f.spec.MaxMemoryBytes)
+	flags.StringArrayVar(&f.spec.After, "after", nil, "stay queued until job `ID` has succeeded, and pin the inputs then")
 	flags.StringVar(&f.spec.Name, "name", "", "label the job with `TEXT`")
 	flags.BoolVar(&f.spec.AllowPartial, "allow-partial", false, "run reduce phases even though some inputs failed")
 	flags.BoolVar(&f.spec.AllowDamagedInputs, "allow-damaged-inputs", false, allowDamagedInputsUsage)

@@ -54,7 +54,12 @@ func ListRecords(ctx context.Context, records *metadata.Client, ownerID uint64, 
 	if err != nil {
 		return nil, err
 	}
-	decoded := make([]*jobpb.Record, len(stored))
+	return DecodeRecords(stored)
+}
+
+// DecodeRecords is DecodeRecord for each of stored.
+func DecodeRecords(stored []*metadatapb.Job) (decoded []*jobpb.Record, err error) {
+	decoded = make([]*jobpb.Record, len(stored))
 	for index := range stored {
 		if decoded[index], err = DecodeRecord(stored[index]); err != nil {
 			return nil, err
@@ -81,12 +86,32 @@ func WriteRecord(ctx context.Context, putJob func(context.Context, *metadatapb.J
 	}
 	revision, err := putJob(ctx, &metadatapb.Job{
 		Id: record.Plan.Id, OwnerId: record.Plan.OwnerId, Revision: record.Revision, Active: !record.CleanedUp && !IsRetained(record), Body: body,
+		IndexEntry:    getIndexEntry(record),
 		RequiredNonce: nonce, Removed: record.CleanedUp && (record.Removed || record.State == jobpb.State_STATE_REJECTED),
 	})
 	if err == nil {
 		record.Revision = revision
 	}
 	return err
+}
+
+// getIndexEntry returns nil for a job that users do not see.
+func getIndexEntry(record *jobpb.Record) *metadatapb.JobIndexEntry {
+	if record.State < jobpb.State_STATE_RUNNING || record.Removed {
+		return nil
+	}
+	return &metadatapb.JobIndexEntry{SubmittedUnixMs: record.SubmittedUnixMs, State: uint32(record.State), Name: record.Plan.GetName()}
+}
+
+// IndexOldRecords adds the jobs of formats 1 to 3 to the index. It leaves out a record that nothing can read.
+func IndexOldRecords(ctx context.Context, records *metadata.Client) error {
+	return records.IndexOldJobs(ctx, func(stored *metadatapb.Job) *metadatapb.JobIndexEntry {
+		record, err := DecodeRecord(stored)
+		if err != nil {
+			return nil
+		}
+		return getIndexEntry(record)
+	})
 }
 
 // UpdateRecord applies change to a copy of record and stores it. After a concurrent update it repeats with

@@ -98,8 +98,19 @@ func (h *handler) getJobLogs(c *call) (*api.JobLogs, error) {
 }
 
 func (h *handler) listJobs(c *call) (*api.JobList, error) {
-	jobs, err := h.jobs.ListJobs(c.Context(), c.user)
-	return &api.JobList{Jobs: append([]*api.JobStatus{}, jobs...)}, err
+	limit, err := c.parseInteger("limit", api.MaxJobPageSize)
+	if err != nil {
+		return nil, err
+	}
+	isNewestFirst, err := c.parseBoolean("newest_first")
+	if err != nil {
+		return nil, err
+	}
+	parameters := c.URL.Query()
+	return h.jobs.ListJobs(c.Context(), c.user, api.JobQuery{
+		State: api.JobState(parameters.Get("state")), Name: parameters.Get("name"), NewestFirst: isNewestFirst,
+		Limit: int(limit), Cursor: parameters.Get("cursor"),
+	})
 }
 
 func (h *handler) cancelJob(c *call) error {

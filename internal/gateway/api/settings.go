@@ -33,6 +33,7 @@ var settingDefinitions = []settingDefinition{
 		api.ScrubIntervalSetting, maintenance.DefaultScrubInterval.String(),
 		"period in which a storage node verifies all its bytes", validateDuration,
 	},
+	{api.JobRetentionSetting, "", "time after its end at which a job is removed; its outputs remain", validateDuration},
 }
 
 func validateDuration(value string) error {

@@ -109,6 +109,7 @@ func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
 	job.StatusMethod.Handle(transport, s.handleStatus)
 	s.group.Go(s.runScans)
 	s.group.Go(s.pollSpace)
+	s.group.Go(s.runExpiry)
 	return s, nil
 }
 

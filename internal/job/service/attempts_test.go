@@ -31,8 +31,7 @@ func TestRejectionVoidsEarlierAttemptsOfASubmission(t *testing.T) {
 		_, err := submitAttempt(invocationID, 1)
 		require.Equal(t, rpc.Conflict, rpc.GetCode(err))
 	}
-	jobs, err := f.jobs.ListJobs(t.Context(), f.user)
-	require.NoError(t, err)
+	jobs := f.listJobs(api.JobQuery{}).Jobs
 	require.Empty(t, jobs)
 	id, err := submitAttempt(3, 1)
 	require.NoError(t, err, "a new call may use the token")

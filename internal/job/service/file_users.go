@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -65,7 +66,12 @@ func (s *Service) precheckFileUsers(ctx context.Context, previous *jobpb.Record)
 		return err
 	}
 	// The jobs of format version 2 did not register, and a restore can undo a registration.
-	records, err := job.ListRecords(ctx, s.objects.Metadata, previous.Plan.OwnerId, false)
+	var records []*jobpb.Record
+	err = s.scanIndex(ctx, &metadatapb.ScanJobIndex{OwnerId: previous.Plan.OwnerId}, func(page []*jobpb.Record) (bool, error) {
+		isUnrelated := func(record *jobpb.Record) bool { return record.PinOwnerId+record.Plan.ReusedJobId == "" }
+		records = append(records, slices.DeleteFunc(page, isUnrelated)...)
+		return true, nil
+	})
 	if err != nil {
 		return err
 	}

@@ -132,8 +132,7 @@ func testSelectors(f *fixture) {
 		_, err = f.jobs.SubmitJob(f.Context(), f.user, request)
 		require.ErrorContains(f, err, expected)
 	}
-	statuses, err := f.jobs.ListJobs(f.Context(), f.user)
-	require.NoError(f, err)
+	statuses := f.listJobs(api.JobQuery{}).Jobs
 	require.Equal(f, []*api.JobStatus{status}, statuses)
 }
 

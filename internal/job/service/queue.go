@@ -96,6 +96,9 @@ func (s *Service) planQueuedJob(ctx context.Context, user *clusterpb.User, id st
 			return nil, err
 		}
 	}
+	for _, given := range parsed.assets {
+		plan.AssetSummaries = append(plan.AssetSummaries, &jobpb.AssetSummary{Url: given.String()}) // See ExpireAssets.
+	}
 	if parsed.publish.Bucket != "" {
 		plan.PublishBucket = &clusterpb.Bucket{Name: parsed.publish.Bucket}
 	}

@@ -39,8 +39,7 @@ func TestSucceededJobFailsOnceItsResultsAreLost(t *testing.T) {
 	require.Contains(t, status.Error, "has undone 2 of the job's results")
 	intact, _ := f.runToEnd(f.newSpec(reducePhase("cat", 1)), api.JobSucceeded)
 	f.jobs.FailJobsWithLostResults(t.Context())
-	statuses, err := f.jobs.ListJobs(t.Context(), f.user)
-	require.NoError(t, err)
+	statuses := f.listJobs(api.JobQuery{}).Jobs
 	require.Len(t, statuses, 3)
 	for _, status := range statuses {
 		require.Equal(t, status.ID == intact.ID, status.State == api.JobSucceeded)

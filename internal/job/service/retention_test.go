@@ -1,7 +1,6 @@
 package service_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -9,26 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
-	"github.com/mobula-store/mobula/internal/job/service"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
-
-func TestKnownBugEndedJobKeepsItsResultsForever(t *testing.T) {
-	t.Parallel()
-	const century = 100 * 365 * 24 * time.Hour
-	f := newFixture(t, startCluster(t, 1))
-	f.putNumbers(1)
-	id := f.submitJob(f.newSpec(mapPhase("cat")))
-	f.waitForEnd(id, api.JobSucceeded)
-	require.NoError(t, service.CleanUp(t.Context(), f.objects.Metadata, f.getRecord(id), time.Now().Add(century)))
-	counts, err := f.objects.Metadata.CountResults(t.Context(), id)
-	require.NoError(t, err)
-	var violation error
-	if len(counts) > 0 {
-		violation = errors.New("the results outlast a century")
-	}
-	testenv.ExpectBug(t, "N375", violation)
-}
 
 func TestRetryFromAGatewayWithASlowClockIsNotVoided(t *testing.T) {
 	t.Parallel()

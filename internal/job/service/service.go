@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/imagestore"
@@ -22,6 +24,8 @@ type Service struct {
 	objects *object.Service
 	images  *imagestore.Store
 	logger  *slog.Logger
+	// indexing lets concurrent listings share one pass over the jobs of earlier formats.
+	indexing singleflight.Group
 }
 
 // NewService returns a Service. It keeps no state.

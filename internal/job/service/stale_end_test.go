@@ -33,8 +33,7 @@ func TestStatusTakesNoEndFromTheScheduler(t *testing.T) {
 	status, err := f.jobs.GetStatus(t.Context(), f.user, id, 0)
 	require.NoError(t, err)
 	require.Equal(t, api.JobRunning, status.State)
-	statuses, err := f.jobs.ListJobs(t.Context(), f.user)
-	require.NoError(t, err)
+	statuses := f.listJobs(api.JobQuery{}).Jobs
 	require.Equal(t, api.JobRunning, statuses[0].State)
 }
 

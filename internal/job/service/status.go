@@ -3,11 +3,8 @@ package service
 import (
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -15,7 +12,6 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
-	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -168,41 +164,4 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 		}
 	}
 	return status
-}
-
-// ListJobs returns the user's jobs, or all jobs for an administrator, oldest first.
-func (s *Service) ListJobs(ctx context.Context, user *clusterpb.User) ([]*api.JobStatus, error) {
-	ctx, cancel := object.WithTotalTimeout(ctx, job.RequestTimeout)
-	defer cancel()
-	ownerID := user.Id
-	if user.Administrator {
-		ownerID = 0
-	}
-	records, err := job.ListRecords(ctx, s.objects.Metadata, ownerID, false)
-	if err != nil {
-		return nil, err
-	}
-	records = slices.DeleteFunc(records, func(record *jobpb.Record) bool { return !isVisible(record, user) })
-	slices.SortFunc(records, func(first, second *jobpb.Record) int {
-		return cmp.Or(cmp.Compare(first.SubmittedUnixMs, second.SubmittedUnixMs), cmp.Compare(first.Plan.Id, second.Plan.Id))
-	})
-	statuses := make([]*api.JobStatus, len(records))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentStatusCount)
-	for index, record := range records {
-		statuses[index] = s.formatStatus(record)
-		if record.State == jobpb.State_STATE_RUNNING {
-			group.Go(func() error {
-				if current, err := s.queryScheduler(ctx, record, 0); err == nil && !job.HasEnded(current) {
-					statuses[index] = s.formatStatus(current)
-				} else if counted, err := s.countProgress(ctx, user, record.Plan.Id); err == nil {
-					statuses[index] = counted
-				} else {
-					statuses[index].Waiting = "the job's scheduler does not answer, and the counts are its last checkpoint"
-				}
-				return nil
-			})
-		}
-	}
-	return statuses, group.Wait()
 }

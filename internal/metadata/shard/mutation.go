@@ -137,6 +137,8 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		return m.releasePin(operation.ReleasePin)
 	case *metadatapb.Mutation_PutJob:
 		return m.putJob(operation.PutJob)
+	case *metadatapb.Mutation_IndexJobs:
+		m.indexJobs(operation.IndexJobs)
 	case *metadatapb.Mutation_OpenJob:
 		m.openJob(operation.OpenJob)
 	case *metadatapb.Mutation_CloseJob:

@@ -52,8 +52,8 @@ async function sendRequest({ accessKey, secretKey }, path, query = "") {
   throw new ApiError(await response.json().catch(() => ({ message: `The gateway answered with status ${response.status}.` })));
 }
 
-export async function fetchJson(credentials, path) {
-  return (await sendRequest(credentials, path)).json();
+export async function fetchJson(credentials, path, query) {
+  return (await sendRequest(credentials, path, query)).json();
 }
 
 // scanFailures yields the failed results of a job, after the first skipCount.

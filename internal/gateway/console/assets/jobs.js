@@ -6,9 +6,10 @@ import {
 } from "./elements.js";
 import { createPager, matchesSearch, pageSize } from "./route.js";
 
+const maxListedJobCount = 2000;
 const stateTones = { running: "accent", succeeded: "good", failed: "bad" };
 
-const createStateBadge = (job) => (job.waiting ? createBadge("warn", "waiting") : createBadge(stateTones[job.state] ?? "neutral", job.state));
+const createStateBadge = (job) => (job.waiting && job.state !== "queued" ? createBadge("warn", "waiting") : createBadge(stateTones[job.state] ?? "neutral", job.state));
 const formatJobDuration = (job) => formatDuration(((job.ended_at ? new Date(job.ended_at) : getGatewayTime()) - new Date(job.submitted_at)) / 1000);
 const formatSubmission = (job) => new Date(job.submitted_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 const isMap = ({ type }) => type === "map" || type === "worker";
@@ -33,23 +34,23 @@ function createProgress(job) {
 const createJobLink = (id) => Object.assign(createElement("a", createElement("code", id)), { href: `#/jobs/${id}` });
 
 export async function renderJobs(credentials, route) {
-  const { jobs } = await fetchJson(credentials, "jobs");
+  const { jobs, next_cursor: hasOlderJobs } = await fetchJson(credentials, "jobs", `limit=${maxListedJobCount}&newest_first=true`);
   if (jobs.length === 0) return [createCard("Jobs", null, createNote("There are no jobs. Start one with mobula run."))];
   const matches = jobs
-    .filter((job) => matchesSearch(route.search, job.id, job.owner, job.state, job.waiting && "waiting", job.inputs ?? [], job.phases.map((phase) => phase.command)))
+    .filter((job) => matchesSearch(route.search, job.id, job.name, job.owner, job.state, job.waiting && "waiting", job.inputs ?? [], job.phases.map((phase) => phase.command)))
     .sort((a, b) => (b.state === "running") - (a.state === "running") || new Date(b.submitted_at) - new Date(a.submitted_at));
   const listed = matches.slice((route.page - 1) * pageSize, route.page * pageSize);
   const pager = createPager(route, {
     label: "Search ID, owner, state, first inputs or command", rowCount: listed.length, hasNext: matches.length > route.page * pageSize, totalCount: matches.length,
   });
   return [createCard("Jobs", pager, createTable(listed, [
-    ["Job", (job) => [createJobLink(job.id), createNote(`${job.owner}, ${formatSubmission(job)}`)]],
+    ["Job", (job) => [createJobLink(job.id), job.name && createNote(job.name), createNote(`${job.owner}, ${formatSubmission(job)}`)]],
     ["State", (job) => [createStateBadge(job), job.waiting && createElement("div.muted.reason", job.waiting)]],
     ["Commands", (job) => job.phases.map((phase) => createElement("code.command", createElement("span.muted", `${phase.type} `), phase.command))],
     ["Progress", createProgress],
     ["Failed", (job) => formatCount(countFailures(job)), "number"],
     ["Duration", formatJobDuration, "number"],
-  ], (job) => job.id))];
+  ], (job) => job.id), hasOlderJobs && createNote(`These are the newest ${formatCount(maxListedJobCount)} jobs. mobula job ls lists all.`))];
 }
 
 const describeTask = (result) => result.input ?? `phase ${result.phase}, reducer ${result.reducer}`;
