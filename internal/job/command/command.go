@@ -77,7 +77,7 @@ func (x *executor) runBash(e *sandbox.Execution) ([]sandbox.Exit, error) {
 	switch {
 	case err != nil:
 		return nil, err
-	case stdin < 0 && e.Input.Path == "":
+	case stdin < 0 && (e.Input.Path == "" || e.Input.IsRow):
 		stdin = e.GetNullDevice()
 	case stdin < 0:
 		if stdin, err = e.OpenInputFile(); err != nil {

@@ -128,8 +128,10 @@ func (g *Engine) FindMissingProgram(task *sandbox.Execution) string {
 
 func (g *Engine) newExecution(task *sandbox.Execution) *execution {
 	input := task.Input
+	g.planner.changesFilters = g.planner.changesFilters || slices.ContainsFunc(input.Variables, changesFilters)
 	return &execution{Engine: g, Execution: task, variables: interpreter.Variables{
 		Input: input.URL, InputFile: input.Path, InputDirectory: input.Directory, InputData: input.Data, Environment: task.Environment.Variables,
+		IsRow: input.IsRow, Assignments: input.Variables,
 	}}
 }
 
@@ -137,7 +139,7 @@ func (e *execution) openStandardChannels() interpreter.Channels {
 	standard := interpreter.Channels{e.variables.OpenInput(), {Kind: interpreter.TaskStdout}, {Kind: interpreter.TaskStderr}}
 	if e.Input.Pipe >= 0 {
 		standard[0] = &interpreter.Channel{Kind: interpreter.OpenFile, Descriptor: e.Input.Pipe}
-	} else if e.Input.Path == "" {
+	} else if e.Input.Path == "" || e.Input.IsRow {
 		standard[0] = &interpreter.Channel{Kind: interpreter.NullDevice}
 	}
 	return standard

@@ -23,6 +23,9 @@ const (
 type BatchInput struct {
 	Name, URL string
 	Data      []byte
+	// With IsRow, the file is the only one of Task.RowFiles.
+	IsRow     bool
+	Variables []string
 }
 
 // BatchResult is what a task of a batch has produced.
@@ -46,13 +49,16 @@ func (s *Sandbox) RunBatch(ctx context.Context, command string, inputs []BatchIn
 	}
 	request := &sandboxpb.Request{}
 	for _, input := range inputs {
-		files, _ := normalizeNames([]File{{Name: input.Name, Data: input.Data}}) // One name clashes with no other.
-		s.spec.Worker.adaptNames(files)
-		inline := inlineFiles(files)
-		if inline == nil {
+		member := &sandboxpb.Request{InputUrl: []byte(replaceNUL(input.URL)), Variables: input.Variables}
+		task := Task{Input: &File{Name: input.Name, Data: input.Data}}
+		if input.IsRow {
+			task = Task{RowFiles: []File{*task.Input}}
+		}
+		files, failure := s.listInputFiles(member, task)
+		if member.Files = inlineFiles(files); failure != nil || member.Files == nil {
 			return nil, true, nil
 		}
-		request.Batch = append(request.Batch, &sandboxpb.Request{InputUrl: []byte(replaceNUL(input.URL)), InputName: inline[0].Name, Files: inline})
+		request.Batch = append(request.Batch, member)
 	}
 	if failure, err := s.execute(ctx, request, Task{Command: command}); failure != nil || err != nil {
 		return nil, true, err

@@ -100,7 +100,10 @@ func ViewCString(start *byte) string {
 // BuildEnvironment returns the task's variables as C strings, without a terminator.
 func (e *Execution) BuildEnvironment() []*byte {
 	entries := slices.Clip(e.Environment.entries)
-	if e.Input.Path != "" {
+	if len(e.Input.Variables) > 0 {
+		entries = ApplyAssignments(entries, e.Input.Variables)
+	}
+	if e.Input.Path != "" && !e.Input.IsRow {
 		entries = AppendStrings(entries, taskenv.InputFileVariable+"="+e.Input.Path)
 	}
 	if e.Input.Directory != "" {

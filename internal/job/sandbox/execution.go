@@ -27,6 +27,10 @@ const (
 // Input is what a task reads. Its paths are empty if it has none.
 type Input struct {
 	URL, Path, Directory string
+	// IsRow means that Path is one file of a row, and neither stdin nor $MOBULA_INPUT_FILE.
+	IsRow bool
+	// Variables are the task's own NAME=VALUE pairs.
+	Variables []string
 	// Data is the content of Path, if that is in memory.
 	Data []byte
 	// Pipe is the stdin that the node has sent, or -1.
@@ -82,7 +86,7 @@ type Execution struct {
 }
 
 func newExecution(r *Runner, request *sandboxpb.Request) *Execution {
-	input := Input{URL: string(request.InputUrl), Pipe: -1}
+	input := Input{URL: string(request.InputUrl), Pipe: -1, IsRow: request.IsRowInput, Variables: request.Variables}
 	if request.HasInputTree {
 		input.Directory = inputPath
 	}

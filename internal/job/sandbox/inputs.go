@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"path"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -57,13 +58,13 @@ func getSidecars(request *sandboxpb.Request) []*sandboxpb.File {
 
 // replaceInput replaces the last task's input with the first of files, or removes it.
 func (s *inputStore) replaceInput(files []*sandboxpb.File) (err error) {
-	previousName := s.reusedName
-	if len(files) == 0 {
-		if s.reusedName = ""; previousName == "" {
-			return nil
-		}
-		return errors.Join(unix.Close(s.reusedFile), unix.Unlinkat(s.memory, previousName, 0))
+	if s.reusedName != "" && (len(files) == 0 || path.Dir(string(files[0].Name)) != path.Dir(s.reusedName)) {
+		s.reusedName, err = "", errors.Join(unix.Close(s.reusedFile), s.removeFile(s.reusedName))
 	}
+	if err != nil || len(files) == 0 {
+		return err
+	}
+	previousName := s.reusedName
 	if s.reusedName = string(files[0].Name); previousName == "" {
 		s.reusedFile, err = s.createFile(s.reusedName)
 	} else if s.reusedName != previousName {
@@ -77,6 +78,9 @@ func (s *inputStore) replaceInput(files []*sandboxpb.File) (err error) {
 }
 
 func (s *inputStore) createFile(name string) (int, error) {
+	if err := s.createParents(name); err != nil {
+		return -1, err
+	}
 	return unix.Openat(s.memory, name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL|unix.O_CLOEXEC, 0o444)
 }
 
@@ -105,7 +109,7 @@ func (s *inputStore) withdraw(request *sandboxpb.Request) error {
 		return runPrivileged(func() error { return unix.Unmount(inputPath, unix.MNT_DETACH) })
 	}
 	for _, file := range getSidecars(request) {
-		if err := unix.Unlinkat(s.memory, string(file.Name), 0); err != nil {
+		if err := s.removeFile(string(file.Name)); err != nil {
 			return err
 		}
 	}

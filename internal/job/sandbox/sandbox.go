@@ -86,6 +86,10 @@ type Task struct {
 	// DeclinesStreams follows ErrStreamDeclined, which RunTask then does not return.
 	DeclinesStreams bool
 	Sidecars        []File
+	// RowFiles are further inputs, with relative paths as their names. The first takes the fast paths of Input if that is nil.
+	RowFiles []File
+	// Variables are the task's own NAME=VALUE pairs. No name is special to bash or the sandbox.
+	Variables []string
 	// InputTree, unless nil, is the content of $MOBULA_INPUT_DIR. It excludes Input.
 	InputTree []File
 	// InputURL is $MOBULA_INPUT.
@@ -164,9 +168,12 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 	if failure, err := s.prepareRequest(ctx); failure != nil || err != nil {
 		return failure, err
 	}
-	request := &sandboxpb.Request{InputUrl: []byte(replaceNUL(task.InputURL))}
+	request := &sandboxpb.Request{InputUrl: []byte(replaceNUL(task.InputURL)), Variables: task.Variables}
 	if request.HasInputTree = task.InputTree != nil; request.HasInputTree {
 		if failure := checkTreeNames(task.InputTree, api.OutputConflict); failure != nil {
+			if failure.Code == api.OutputConflict {
+				failure.Message += "; --keep-paths presents inputs under their paths, and maps must write distinct names"
+			}
 			return failure, nil
 		}
 		directory := filepath.Join(s.directory, inputDirectory)
@@ -175,13 +182,12 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 			return nil, err
 		}
 	}
-	if task.Input != nil {
-		files, failure := normalizeNames(append([]File{*task.Input}, task.Sidecars...))
-		if failure != nil {
-			return failure, nil
-		}
-		s.spec.Worker.adaptNames(files)
-		request.InputName, task.Input, task.Sidecars = []byte(files[0].Name), &files[0], files[1:]
+	files, failure := s.listInputFiles(request, task)
+	if failure != nil {
+		return failure, nil
+	}
+	if len(files) > 0 {
+		task.Input, task.Sidecars = &files[0], files[1:]
 		if request.Files = inlineFiles(files); request.Files == nil {
 			directory := filepath.Join(s.directory, inputDirectory)
 			defer func() { err = errors.Join(err, removeContents(directory)) }()

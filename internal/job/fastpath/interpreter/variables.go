@@ -13,6 +13,10 @@ import (
 type Variables struct {
 	// These differ between tasks. An empty one is unset, except for Input.
 	InputFile, Input, InputDirectory string
+	// IsRow leaves $MOBULA_INPUT_FILE unset. InputFile is then a path that only Assignments give.
+	IsRow bool
+	// Assignments are the task's own NAME=VALUE pairs.
+	Assignments []string
 	// Environment has the others.
 	Environment map[string]string
 	// InputData is the content of InputFile, if that is in memory.
@@ -22,7 +26,9 @@ type Variables struct {
 func (v *Variables) getValue(name string) (value string, isSet bool) {
 	switch name {
 	case taskenv.InputFileVariable:
-		value = v.InputFile
+		if !v.IsRow {
+			value = v.InputFile
+		}
 	case taskenv.InputVariable:
 		return v.Input, true
 	case taskenv.InputDirectoryVariable:
@@ -30,6 +36,11 @@ func (v *Variables) getValue(name string) (value string, isSet bool) {
 	}
 	if value != "" {
 		return value, true
+	}
+	for _, assignment := range v.Assignments {
+		if assignedName, value, _ := strings.Cut(assignment, "="); assignedName == name {
+			return value, true
+		}
 	}
 	value, isSet = v.Environment[name]
 	return value, isSet
