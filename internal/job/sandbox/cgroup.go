@@ -88,14 +88,15 @@ func (t *cgroupTree) create() error {
 }
 
 // cpuWeight is one weight in the units of cgroup v2 and v1.
-type cpuWeight struct{ weight, shares int }
+type cpuWeight struct{ weight, shares, idle int }
 
-var minimumCPUWeight, defaultCPUWeight = cpuWeight{1, 2}, cpuWeight{100, 1024}
+var minimumCPUWeight, defaultCPUWeight = cpuWeight{1, 2, 1}, cpuWeight{100, 1024, 0}
 
-// setCPUWeight accepts a nil tree.
+// setCPUWeight accepts a nil tree. It prefers cpu.idle, which Linux 5.14 lacks: a weight only divides the time, but
+// a thread that wakes takes a core of an idle cgroup as if it were free. See journal/job-critical-path.md.
 func (t *cgroupTree) setCPUWeight(value cpuWeight) error {
 	switch {
-	case t == nil:
+	case t == nil || writeCgroupFile(t.directories["cpu"], "cpu.idle", value.idle) == nil:
 		return nil
 	case t.isUnified:
 		return writeCgroupFile(t.directories["cpu"], "cpu.weight", value.weight)

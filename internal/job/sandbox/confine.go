@@ -23,6 +23,7 @@ const (
 
 	ioPriorityWhoProcess = 1
 	ioPriorityIdle       = 3 << 13
+	taskNiceValue        = 19
 )
 
 // getBackstop returns a kernel limit far enough above limit that the watchdog, which can name the cause, acts first.
@@ -40,8 +41,14 @@ func joinCgroups(joinFiles []int) error {
 // confineThread applies to the runner's main thread everything that
 // tasks inherit, so that starting a task needs none of these calls.
 func confineThread(setup *sandboxpb.Setup, hasCgroups bool) error {
+	// /proc/stat then tells tasks from other load, which package credit relies on. SCHED_IDLE ignores SchedAttr.Nice.
+	if !setup.KeepsPriority {
+		if err := unix.Setpriority(unix.PRIO_PROCESS, 0, taskNiceValue); err != nil {
+			return fmt.Errorf("set the nice value %d: %w", taskNiceValue, err)
+		}
+	}
 	if !hasCgroups && !setup.KeepsPriority {
-		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil {
+		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE}, 0); err != nil {
 			return fmt.Errorf("set SCHED_IDLE: %w", err)
 		}
 	}
