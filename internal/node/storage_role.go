@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
@@ -27,8 +28,8 @@ func (n *Node) openStore() (err error) {
 	return nil
 }
 
-// spareSandboxCount is what a job with short tasks uses on one core. More cores build further sandboxes in parallel.
-const spareSandboxCount = 2
+// maxSpareSandboxCount bounds the idle memory of the spares, about 5 MB each.
+const maxSpareSandboxCount = 16
 
 func (n *Node) openSandboxes() error {
 	if n.Store == nil || n.config.DisableTasks {
@@ -53,10 +54,13 @@ func (n *Node) prepareSandboxes() error {
 	if n.config.HTTPKeyFile != "" {
 		privatePaths = append(privatePaths, n.config.HTTPKeyFile)
 	}
+	// A job of short tasks uses two sandboxes for each core.
+	coreCount := cmp.Or(max(0, n.config.TaskSlots), runtime.NumCPU())
+	spareCount := min(2*((coreCount-1)/max(1, n.config.NodesPerMachine)+1), maxSpareSandboxCount)
 	manager, err := sandbox.NewManager(sandbox.Config{
 		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
 		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), Logger: n.logger,
-		SpareCount: spareSandboxCount,
+		SpareCount: spareCount,
 	})
 	if err != nil {
 		return err

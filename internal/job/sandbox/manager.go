@@ -118,8 +118,8 @@ func NewManager(config Config) (*Manager, error) {
 		config.Logger.Info("cgroups are unavailable, so a watchdog enforces task limits", "cause", cgroupErr)
 	}
 	// Closing the trial sandbox has prepared the first spare.
-	for range config.SpareCount - 1 {
-		go m.prepareSpare(Root{})
+	for index := range config.SpareCount - 1 {
+		time.AfterFunc(time.Duration(index)*initialSpareInterval, func() { m.prepareSpare(Root{}) })
 	}
 	return m, nil
 }

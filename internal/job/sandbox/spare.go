@@ -7,9 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
+
+// initialSpareInterval spreads a starting node's spares, since building them takes locks of the whole kernel.
+const initialSpareInterval = time.Second
 
 // spareRunner is the part of a sandbox that does not depend on the job: empty directories, namespaces, a root file system, a cgroup and
 // a process that waits for its setup. It has run no task. A node prepares spares at its start and whenever it closes a sandbox,
