@@ -20,11 +20,11 @@ const (
 	declinedBatchPause = 64
 )
 
-// batchBuffer holds a batch's inputs, and the store's record that is being read.
-type batchBuffer struct {
-	contents [sandbox.MaxBatchBytes]byte
-	record   inputBuffer
-}
+// recordHeaderSize leaves room for a usual header of the store's record. A record that does not fit gets its own buffer.
+const recordHeaderSize = 1 << 10
+
+// batchBuffer holds the store's records of a batch's inputs.
+type batchBuffer [sandbox.MaxBatchBytes + maxBatchSize*recordHeaderSize]byte
 
 var batchBuffers = sync.Pool{New: func() any { return new(batchBuffer) }}
 
@@ -93,16 +93,16 @@ func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult,
 	}
 	start, buffer := time.Now(), batchBuffers.Get().(*batchBuffer)
 	defer batchBuffers.Put(buffer)
-	inputs, contents := make([]sandbox.BatchInput, 0, len(members)), buffer.contents[:0]
+	inputs, unused := make([]sandbox.BatchInput, 0, len(members)), buffer[:]
 	for _, t := range members {
 		pinned := t.task.Input
-		data, err := a.readSmallCopy(pinned.Object.Blob, buffer.record[:])
+		size := min(int(pinned.Object.Blob.Size)+recordHeaderSize, len(unused))
+		data, err := a.readSmallCopy(pinned.Object.Blob, unused[:size:size])
 		if err != nil {
 			a.sandboxes.put(j, key, box)
 			return nil, true, 0
 		}
-		contents = append(contents, data...)
-		data = contents[len(contents)-len(data):]
+		unused = unused[size:]
 		inputs = append(inputs, sandbox.BatchInput{Name: jobplan.GetFileName(pinned.Key), URL: jobplan.FormatURL(j.plan, pinned.BucketId, pinned.Key), Data: data})
 	}
 	if results, isDeclined, err = box.RunBatch(ctx, j.plan.Stages[0].Commands[0], inputs); err != nil {

@@ -294,7 +294,7 @@ func (a *Agent) expireShells(now time.Time) {
 			disconnected = append(disconnected, s)
 		} else if now.Sub(time.Unix(0, s.lastActivity.Load())) > shellIdleTimeout {
 			s.isIdle.Store(true)
-			s.job.revokeAttempt(0)
+			s.job.revokeAttempts([]uint64{0})
 		}
 	}
 	a.mutex.Unlock()

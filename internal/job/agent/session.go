@@ -45,6 +45,8 @@ type attempt struct {
 	// id is the attempt's ID in the current session. detachedKey is set once an earlier session has left it running.
 	id          uint64
 	detachedKey string
+	// isRevoked marks a queued attempt for its removal.
+	isRevoked bool
 
 	// These are set at admission.
 	ctx       context.Context
@@ -270,9 +272,7 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 	}
 	j.outputQuota.update(request.OutputQuota)
 	j.intermediateQuota.update(request.IntermediateQuota)
-	for _, id := range request.RevokedAttempts {
-		j.revokeAttempt(id)
-	}
+	j.revokeAttempts(request.RevokedAttempts)
 	for _, shard := range request.RejectingShards {
 		a.config.Objects.Metadata.CheckWriter(shard)
 	}
@@ -302,17 +302,22 @@ func (j *jobState) addAttempt(t *attempt) {
 	j.attempts[t.id], j.queue = t, append(j.queue, t)
 }
 
-func (j *jobState) revokeAttempt(id uint64) {
-	t := cmp.Or(j.attempts[id], j.retained[id])
-	if t == nil {
-		return
+func (j *jobState) revokeAttempts(ids []uint64) {
+	isAnyQueued := false
+	for _, id := range ids {
+		t := cmp.Or(j.attempts[id], j.retained[id])
+		delete(j.attempts, id)
+		delete(j.retained, id)
+		switch {
+		case t == nil:
+		case t.ctx != nil:
+			t.abandon()
+		default:
+			t.isRevoked, isAnyQueued = true, true
+		}
 	}
-	delete(j.attempts, id)
-	delete(j.retained, id)
-	if t.ctx != nil {
-		t.abandon()
-	} else {
-		j.queue = slices.DeleteFunc(j.queue, func(queued *attempt) bool { return queued == t })
+	if isAnyQueued {
+		j.queue = slices.DeleteFunc(j.queue, func(t *attempt) bool { return t.isRevoked })
 	}
 }
 
