@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -134,6 +136,21 @@ func (c *Client) SumPublications(ctx context.Context, id string) (sum uint64, er
 // ScanResults streams a phase's rows in task order, merged over all shards, in bounded memory.
 func (c *Client) ScanResults(ctx context.Context, jobID string, phase uint32, withOutputs bool, visit func(page []*metadatapb.TaskResult) error) error {
 	return c.scanResults(ctx, &metadatapb.ScanResults{JobId: jobID, Phase: phase, WithOutputs: withOutputs}, visit)
+}
+
+// maxUnorderedScanCount bounds the shards whose pages ScanResultsUnordered holds at once.
+const maxUnorderedScanCount = 8
+
+// ScanResultsUnordered is ScanResults without outputs and without the merge. It calls visit concurrently.
+func (c *Client) ScanResultsUnordered(ctx context.Context, jobID string, phase uint32, visit func([]*metadatapb.TaskResult) error) error {
+	request := &metadatapb.ScanResults{JobId: jobID, Phase: phase}
+	query := &metadatapb.Query{Limit: maxMergePageRowCount, Operation: &metadatapb.Query_ScanResults{ScanResults: request}}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxUnorderedScanCount)
+	for shardID := range c.GetShardCount() {
+		group.Go(func() error { return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetResults, visit) })
+	}
+	return group.Wait()
 }
 
 // ScanOutputs is ScanResults with outputs, for a caller that only reads one partition of them. See metadatapb.ScanResults.

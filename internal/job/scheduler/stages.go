@@ -206,14 +206,20 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 	var hasOldSplitResult bool
 	// The files of the other results are published before the job fails.
 	var publicationErr error
+	var mutex wait.Mutex
 	scanResults := func() error {
-		return r.objects.Metadata.ScanResults(r.ctx, r.initial.Plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
-			var rowsWithFiles []*metadatapb.TaskResult
-			for _, row := range rows {
-				outcome, err := jobresult.NewCommittedOutcome(row)
-				if err != nil {
+		return r.objects.Metadata.ScanResultsUnordered(r.ctx, r.initial.Plan.Id, stage, func(rows []*metadatapb.TaskResult) (err error) {
+			outcomes := make([]*jobpb.Outcome, len(rows))
+			for index, row := range rows {
+				if outcomes[index], err = jobresult.NewCommittedOutcome(row); err != nil {
 					return err
 				}
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			var rowsWithFiles []*metadatapb.TaskResult
+			for index, row := range rows {
+				outcome := outcomes[index]
 				if stage == 0 && r.initial.Plan.PieceSize > 0 && !row.Failed {
 					result, _ := jobresult.DecodeResult(row) // NewCommittedOutcome has decoded it.
 					hasOldSplitResult = hasOldSplitResult || result.FormatVersion < format.Version3
@@ -227,7 +233,7 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 					rowsWithFiles = append(rowsWithFiles, row)
 				}
 			}
-			err := r.finishPublications(stage, rowsWithFiles)
+			err = r.finishPublications(stage, rowsWithFiles)
 			if errors.Is(err, publish.ErrUnpublishable) {
 				publicationErr, err = err, nil
 			}
