@@ -52,7 +52,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	defer r.memory.reusableSize.Add(-reusable.EstimateSize())
 	plan := r.initial.Plan
 	addPage := func(tasks []*jobpb.Task) (continues bool, err error) {
-		specs := make([]taskSpec, 0, len(tasks))
+		listed := make([]*task, 0, len(tasks))
 		for _, task := range tasks {
 			if len(finished)+len(reusable) > 0 {
 				rowKey := jobplan.GetRowKey(plan, task)
@@ -63,12 +63,12 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 					return false, err
 				}
 			}
-			specs = append(specs, newTaskSpec(task))
+			listed = append(listed, newTask(newTaskSpec(task)))
 		}
 		return queryLoop(r, func() bool {
 			r.inputCount += int64(len(tasks))
-			for _, spec := range specs {
-				r.machine.addListedTask(spec)
+			for _, t := range listed {
+				r.machine.addListedTask(t)
 			}
 			return r.memory.admitsPage(r.chargeMemory() - scanSize)
 		})

@@ -71,6 +71,7 @@ type machine struct {
 	// nextCommitAt ends the commit interval.
 	stageStart, nextCommitAt time.Duration
 
+	unusedAssignments          []jobpb.Assignment
 	lastAttemptID, lastSession uint64
 	cancellation               *jobpb.Failure
 	budget                     attemptBudget

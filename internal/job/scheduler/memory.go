@@ -14,7 +14,7 @@ const (
 	maxListedSize = 480 << 20
 	minListedSize = 128 << 10
 	// taskOverheadSize is a task's memory besides its payload, and scanSize that of the pages of one shard's scan.
-	taskOverheadSize = 160
+	taskOverheadSize = 208
 	scanSize         = 2 << 20
 	// maxScanCount bounds the concurrent scans of a shard's inputs, and maxResultScanCount those of a job's results.
 	maxScanCount       = 64

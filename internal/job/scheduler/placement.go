@@ -29,14 +29,24 @@ func newTaskSpec(task *jobpb.Task) taskSpec {
 	return spec
 }
 
+// newTask lets a goroutine other than the loop's allocate all that a task normally needs, in one piece of memory.
+func newTask(spec taskSpec) *task {
+	t := &task{taskSpec: spec}
+	t.holders = append(t.holderStorage[:0], spec.holders...)
+	return t
+}
+
+// assignmentChunkLength assignments share an allocation.
+const assignmentChunkLength = 64
+
 // maxHeldCount bounds the large inputs that wait for the end of the listing.
 const maxHeldCount = 4096
 
 // addListedTask holds a large input back. The shards list their inputs separately, and the first tasks go to their nodes at once.
-func (m *machine) addListedTask(spec taskSpec) {
+func (m *machine) addListedTask(t *task) {
 	m.unfinishedCount++
-	m.unfinishedSize += spec.estimateSize()
-	if t := (&task{taskSpec: spec}); t.isLarge() {
+	m.unfinishedSize += t.estimateSize()
+	if t.isLarge() {
 		m.held = append(m.held, t)
 	} else {
 		m.startTask(t)
@@ -184,10 +194,13 @@ func (m *machine) assignTask(t *task, n *node) *attempt {
 	pieceCount := m.getPieceLimit(n)
 	m.budget.count += max(1, pieceCount)
 	m.lastAttemptID++
-	a := &attempt{id: m.lastAttemptID, task: t, node: n, since: m.now, extraPieceCount: uint16(max(0, pieceCount-1))}
-	if t.attempts == nil {
-		t.attempts = t.firstAttempt[:0]
+	a := &t.firstAttempt
+	if a.id == 0 {
+		t.attempts = t.attemptStorage[:0]
+	} else {
+		a = new(attempt)
 	}
+	*a = attempt{id: m.lastAttemptID, task: t, node: n, since: m.now, extraPieceCount: uint16(max(0, pieceCount-1))}
 	if len(n.attempts) == 0 && n.pendingCount == 0 {
 		n.busySince, n.finishedCount = m.now, 0
 	}
@@ -199,9 +212,13 @@ func (m *machine) assignTask(t *task, n *node) *attempt {
 	n.attempts, t.attempts, t.state = append(n.attempts, attemptEntry{a.id, m.now, a}), append(t.attempts, a), taskAssigned
 	m.markDirty(n)
 	n.requestSize += len(t.payload)
-	n.request.Assignments = append(n.request.Assignments, &jobpb.Assignment{
-		Attempt: a.id, Task: t.payload, Remote: !slices.Contains(t.holders, n.id), MaxPieceCount: uint32(pieceCount),
-	})
+	if len(m.unusedAssignments) == 0 {
+		m.unusedAssignments = make([]jobpb.Assignment, assignmentChunkLength)
+	}
+	assignment := &m.unusedAssignments[0]
+	assignment.Attempt, assignment.Task = a.id, t.payload
+	assignment.Remote, assignment.MaxPieceCount = !slices.Contains(t.holders, n.id), uint32(pieceCount)
+	n.request.Assignments, m.unusedAssignments = append(n.request.Assignments, assignment), m.unusedAssignments[1:]
 	return a
 }
 

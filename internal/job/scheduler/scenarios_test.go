@@ -257,7 +257,7 @@ func TestLargestInputsStartFirst(t *testing.T) {
 func TestLargeInputsWaitForTheEndOfTheListing(t *testing.T) {
 	m := newSimulation(t, 1, 2, 2).machine
 	for _, size := range []int64{2 << 20, 10, 1 << 30, 64 << 20} {
-		m.addListedTask(taskSpec{size: size, holders: []rpc.NodeID{1}})
+		m.addListedTask(newTask(taskSpec{size: size, holders: []rpc.NodeID{1}}))
 	}
 	require.Len(t, m.getNode(1).attempts, 1)
 	m.startHeldTasks()

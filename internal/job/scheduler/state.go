@@ -37,11 +37,13 @@ type taskSpec struct {
 type task struct {
 	taskSpec
 	attempts []*attempt
-	// firstAttempt is the storage of attempts while there is one.
-	firstAttempt [1]*attempt
-	state        taskState
-	discardCount uint8
-	backoffCount uint8
+	// These save the loop allocations and cache misses. The first two are the usual storage of holders and attempts.
+	holderStorage  [2]rpc.NodeID
+	attemptStorage [1]*attempt
+	firstAttempt   attempt
+	state          taskState
+	discardCount   uint8
+	backoffCount   uint8
 	// faultyNode has discarded the last attempt.
 	faultyNode rpc.NodeID
 }
