@@ -2,6 +2,7 @@ package job
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -10,12 +11,13 @@ import (
 )
 
 // ChooseScheduler spreads jobs over the live schedulers by rendezvous hashing, and
-// prefers those in preferredSite. It returns 0 if no scheduler is live.
-func ChooseScheduler(member *cluster.Member, jobID, preferredSite string) rpc.NodeID {
+// prefers those in preferredSite. It returns 0 if no scheduler but excluded is live.
+func ChooseScheduler(member *cluster.Member, jobID, preferredSite string, excluded ...rpc.NodeID) rpc.NodeID {
 	var chosen rpc.NodeID
 	var highestScore uint64
 	for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_SCHEDULER) {
-		if node.State == clusterpb.NodeState_NODE_STATE_REMOVED || !member.IsLive(rpc.NodeID(node.Id)) {
+		id := rpc.NodeID(node.Id)
+		if node.State == clusterpb.NodeState_NODE_STATE_REMOVED || !member.IsLive(id) || slices.Contains(excluded, id) {
 			continue
 		}
 		// The multiplication removes the CRC's linearity, which would correlate the scores of different nodes.
@@ -24,7 +26,7 @@ func ChooseScheduler(member *cluster.Member, jobID, preferredSite string) rpc.No
 			score |= 1 << 63
 		}
 		if score >= highestScore {
-			chosen, highestScore = rpc.NodeID(node.Id), score
+			chosen, highestScore = id, score
 		}
 	}
 	return chosen

@@ -129,8 +129,8 @@ func (s *Scheduler) GetJobCount() int {
 }
 
 // ensureRunner passes record to the job's runner. If there is none, and the job has no
-// other live scheduler, it claims the job and returns the new runner.
-func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunning bool) {
+// other scheduler that isAlive accepts, it claims the job and returns the new runner.
+func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) bool) (created *runner, isRunning bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	id := record.Plan.Id
@@ -139,7 +139,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record) (created *runner, isRunni
 		return nil, true
 	}
 	previous := rpc.NodeID(record.Scheduler)
-	if s.ctx.Err() != nil || previous != 0 && previous != s.self && s.objects.Member.IsLive(previous) {
+	if s.ctx.Err() != nil || previous != 0 && previous != s.self && isAlive(previous) {
 		return nil, false
 	}
 	if record.Revision == 0 && len(s.runners) >= s.memory.uncountedJobLimit {
@@ -190,7 +190,10 @@ func (s *Scheduler) handleNotify(ctx context.Context, _ rpc.NodeID, record *jobp
 	if record.GetPlan() == nil || record.State != jobpb.State_STATE_RUNNING {
 		return nil, rpc.Errorf(rpc.Invalid, "the record is not that of a running job")
 	}
-	r, isRunning := s.ensureRunner(record)
+	// The sender has failed to reach the previous scheduler too. On one node's evidence, two schedulers could take turns.
+	r, isRunning := s.ensureRunner(record, func(previous rpc.NodeID) bool {
+		return s.objects.Member.IsLive(previous) && !s.objects.Member.GetTransport().IsRefusing(previous)
+	})
 	if r == nil {
 		// Success for an unclaimed record means that this very record was committed.
 		if isRunning && record.Epoch > 0 {
@@ -257,7 +260,7 @@ func (s *Scheduler) runScans() {
 		}
 		if isDue || !slices.Equal(current, liveSchedulers) {
 			liveSchedulers = current
-			s.connectAgents()
+			s.openConnections()
 			if err := s.scanJobs(); err != nil && s.ctx.Err() == nil {
 				s.logger.Debug("scan of active jobs failed", "error", err)
 			}
@@ -284,11 +287,17 @@ func (s *Scheduler) pollSpace() {
 	}
 }
 
-// connectAgents keeps connections open, so that a job's first request to a node needs no handshake.
-func (s *Scheduler) connectAgents() {
+// openConnections keeps connections open, so that a job's first request to a node needs no handshake,
+// and so that the end of another scheduler's process is known at once.
+func (s *Scheduler) openConnections() {
 	member := s.objects.Member
 	for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE) {
 		if id := rpc.NodeID(node.Id); node.TaskMillicores > 0 && member.IsLive(id) {
+			member.GetTransport().Connect(id, rpc.Control)
+		}
+	}
+	for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_SCHEDULER) {
+		if id := rpc.NodeID(node.Id); id != s.self && member.IsLive(id) {
 			member.GetTransport().Connect(id, rpc.Control)
 		}
 	}
@@ -319,7 +328,7 @@ func (s *Scheduler) scanJobs() error {
 			r.observeRecord(record)
 		case record.State == jobpb.State_STATE_RUNNING:
 			if isChosen || rpc.NodeID(record.Scheduler) == s.self {
-				s.ensureRunner(record)
+				s.ensureRunner(record, s.objects.Member.IsLive)
 			}
 		case record.State == jobpb.State_STATE_QUEUED:
 		case record.State == jobpb.State_STATE_SUBMITTING && s.submissionAges.recordSighting(record.Plan.Id, time.Now()) < service.AbandonTimeout:

@@ -122,9 +122,9 @@ func checkPinnedKeys(ctx context.Context, objects *object.Service, clusterMap *c
 }
 
 // ChooseJobScheduler is ChooseScheduler, except that all jobs of a user with a task quota meet on one scheduler.
-func ChooseJobScheduler(member *cluster.Member, plan *jobpb.Plan, preferredSite string) rpc.NodeID {
+func ChooseJobScheduler(member *cluster.Member, plan *jobpb.Plan, preferredSite string, excluded ...rpc.NodeID) rpc.NodeID {
 	if _, isLimited := member.GetMap().GetTaskQuota(plan.OwnerId); isLimited {
-		return job.ChooseScheduler(member, "user "+strconv.FormatUint(plan.OwnerId, 10), "")
+		return job.ChooseScheduler(member, "user "+strconv.FormatUint(plan.OwnerId, 10), "", excluded...)
 	}
-	return job.ChooseScheduler(member, plan.Id, preferredSite)
+	return job.ChooseScheduler(member, plan.Id, preferredSite, excluded...)
 }

@@ -263,7 +263,14 @@ func (s *Service) notifyScheduler(ctx context.Context, record *jobpb.Record) err
 	}
 	ctx, cancel := context.WithTimeout(ctx, claimTimeout)
 	defer cancel()
-	_, err := job.NotifyMethod.Call(ctx, member.GetTransport(), scheduler, record)
+	transport := member.GetTransport()
+	_, err := job.NotifyMethod.Call(ctx, transport, scheduler, record)
+	// A scheduler whose process has ended stays live for another second.
+	if err != nil && scheduler == rpc.NodeID(record.Scheduler) && transport.IsRefusing(scheduler) {
+		if successor := ChooseJobScheduler(member, record.Plan, transport.Self().Site, scheduler); successor != 0 {
+			_, err = job.NotifyMethod.Call(ctx, transport, successor, record)
+		}
+	}
 	return err
 }
 
