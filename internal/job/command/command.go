@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
+	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 	"github.com/mobula-store/mobula/internal/job/shell"
 )
 
@@ -39,6 +40,13 @@ func (x *executor) SetCommand(text string) (err error) {
 }
 
 func (x *executor) DecodeInput(data []byte) bool { return x.engine.DecodeInput(data) }
+
+func (x *executor) StreamsInput(e *sandbox.Execution) bool { return x.engine.StreamsInput(e) }
+
+func (x *executor) Intercept(e *sandbox.Execution, process *trace.Suspension) bool {
+	started := x.checker.GetProcess(process.PID)
+	return started != nil && started.IsDecompressor() && x.engine.Intercept(e, process)
+}
 
 func (x *executor) NewObserver() sandbox.Observer {
 	x.checker = shell.NewChecker(x.command)

@@ -3,6 +3,7 @@
 // A plain pipeline starts its programs directly. For a small input there are three more ways: package interpreter in place
 // of bash, package filter in place of a program, and package persistent in place of a new process. Each may find
 // late that it does not apply. It then voids the execution, and the sandbox runs the task again without them.
+// For an input of any size, a stream does the work of a decompressor and of the filters after it.
 package fastpath
 
 import (
@@ -17,7 +18,7 @@ import (
 )
 
 // Programs are those whose work a fast path may do.
-var Programs = append([]string{"bash"}, persistent.Programs...)
+var Programs = append([]string{"bash", "bgzip", "pigz"}, persistent.Programs...)
 
 // Engine holds what one runner has learned about its commands.
 type Engine struct {
@@ -30,6 +31,7 @@ type Engine struct {
 	hasDecodedInput bool
 	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.
 	hasInterpreterGarbage bool
+	idleBuffers           []*readerBuffers
 	// exits are those of the last pipeline, so far.
 	exits []sandbox.Exit
 }
@@ -88,7 +90,10 @@ func (g *Engine) Run(task *sandbox.Execution) (result Result, isDeclined bool, e
 		clear(plan.executables) // Init changes the working directory's files.
 	}
 	mayInterpret := bashPath != "" && task.AllowsRerun() && plan.interpretation.isDue()
-	switch {
+	switch stream := e.planStream(stages); {
+	case stream != nil:
+		err = e.runStream(stream, stages)
+		result.Exits = g.exits
 	case mayInterpret && (stages == nil || slices.ContainsFunc(pipeline, e.runsScript)) && task.IsKnownProgram(bashPath):
 		result.IsInterpreted, err = true, e.interpretCommand(standard)
 	case stages != nil:

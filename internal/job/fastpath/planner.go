@@ -33,6 +33,8 @@ type planner struct {
 	searchesNodeOnly bool
 	// changesFilters is set if it changes what a filter's program does.
 	changesFilters bool
+	// namesByPath has the results of identifyProgram.
+	namesByPath map[string]string
 }
 
 // plan is what does not change between the tasks of one command.
@@ -84,8 +86,10 @@ type stage struct {
 	channels      interpreter.Channels
 	substitutions []*interpreter.Channel
 	// filter is nil unless the runner may compute the stage. operand is then the argument that names the task's input, if there is one.
-	filter  filter.Filter
-	operand string
+	filter filter.Filter
+	// filterName is empty unless a filter or a stream may stand in for the program.
+	filterName string
+	operand    string
 	// constantOutput, unless nil, is all that the program prints. It reads nothing, and succeeds.
 	constantOutput []byte
 	// isFinal is set if nothing of the command runs after the stage's pipeline.
@@ -97,7 +101,8 @@ type stage struct {
 func newPlanner(runner *sandbox.Runner) planner {
 	assignments := runner.Environment.Assignments
 	return planner{
-		runner: runner, plans: map[string]*plan{}, searchesNodeOnly: runner.Environment.HasFixedSearchPath(),
+		namesByPath: map[string]string{},
+		runner:      runner, plans: map[string]*plan{}, searchesNodeOnly: runner.Environment.HasFixedSearchPath(),
 		needsBash: slices.ContainsFunc(assignments, interpreter.AffectsBash), changesFilters: slices.ContainsFunc(assignments, changesFilters),
 	}
 }
@@ -161,6 +166,7 @@ func (p *planner) planStages(pipeline []interpreter.Stage, inputFile string) (st
 			planned.history, filterName = nil, ""
 		}
 		if filterName != "" && !p.changesFilters && !slices.ContainsFunc(expanded.Assignments, changesFilters) {
+			planned.filterName = filterName
 			planned.filter, planned.operand = history.getFilter(filterName, planned.program.Arguments[1:], inputFile)
 			if filterName == "basename" {
 				planned.constantOutput = filter.ComputeBasename(planned.program.Arguments[1:])
@@ -184,6 +190,18 @@ func (p *planner) getExecutable(name string) *executable {
 		p.current.executables[name] = found
 	}
 	return found
+}
+
+// identifyProgram is filter.Identify for the file of a running process, if that is a known program.
+func (p *planner) identifyProgram(path string) string {
+	name, isCached := p.namesByPath[path]
+	if !isCached && sandbox.IsNodePath(path) {
+		if p.runner.IsKnownProgram(path) {
+			name = filter.Identify(path)
+		}
+		p.namesByPath[path] = name
+	}
+	return name
 }
 
 // findExecutable returns nil unless execve accepts the program as it is. The read-only

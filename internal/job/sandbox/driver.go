@@ -25,6 +25,10 @@ type Executor interface {
 	SetCommand(command string) error
 	// DecodeInput precedes Run for an input in memory. It reports whether it has found data to be an intact compressed file.
 	DecodeInput(data []byte) bool
+	// StreamsInput precedes that. It reports whether the task's only reader will be a stream, which checks what it reads.
+	StreamsInput(*Execution) bool
+	// Intercept reports whether it has started a stream in place of a process.
+	Intercept(*Execution, *trace.Suspension) bool
 	// NewObserver is called before the first traced process of an execution.
 	NewObserver() Observer
 	// Run returns when the task has no process left. The outcome does not count if the execution is void or has exceeded a limit.

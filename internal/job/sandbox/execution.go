@@ -59,6 +59,10 @@ type Execution struct {
 	// worker is nil unless the command serves many tasks.
 	worker *workerProcess
 
+	streams []*stream
+	// hasStreamedInput is set if a stream does the work of the first stages.
+	hasStreamedInput bool
+
 	feeder   pipeFeeder
 	watchdog watchdog
 	// hasSmallInput means that stdin is a file in memory.
@@ -103,7 +107,9 @@ func newExecution(r *Runner, request *sandboxpb.Request) *Execution {
 func (e *Execution) IsInit() bool { return e.request.IsInit }
 
 // AllowsRerun reports whether the execution may become void. Only a task with a small, intact input is cheap to run again.
-func (e *Execution) AllowsRerun() bool { return e.hasSmallInput && !e.isRerun && e.readObserver == nil }
+func (e *Execution) AllowsRerun() bool {
+	return e.hasSmallInput && !e.isRerun && e.readObserver == nil && !e.hasStreamedInput
+}
 
 // RequireRerun voids the execution. The task runs again in a clean workspace, and AllowsRerun is then false.
 func (e *Execution) RequireRerun() { e.needsRerun = true }
@@ -144,6 +150,7 @@ func (e *Execution) NewDiskFailure() *sandboxpb.Failure {
 func (e *Execution) run() (*sandboxpb.Reply, error) {
 	e.stdout, e.stderr = e.stdout[:0], e.stderr[:0]
 	e.hasSmallInput, e.watchdog = len(e.request.Files) > 0 && e.Input.Pipe < 0, newWatchdog(e.Runner)
+	e.hasStreamedInput = e.hasSmallInput && e.executor.StreamsInput(e)
 	if e.prepareObservation(); e.isBatched && e.readObserver != nil {
 		return nil, nil
 	}
@@ -208,6 +215,9 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 		if e.isBatched {
 			return nil, nil
 		}
+		if e.Input.Pipe >= 0 || e.hasOpenPipes && e.stdoutPipe[0] < 0 {
+			return &sandboxpb.Reply{IsStreamDeclined: true}, nil
+		}
 		rerun := newExecution(e.Runner, e.request)
 		rerun.isRerun = true
 		return rerun.run()
@@ -236,7 +246,7 @@ func (e *Execution) killForTracer() {
 	signalAll(unix.SIGKILL)
 }
 
-// abortForRerun voids a provisional execution, and kills its processes.
+// abortForRerun voids the execution, and kills its processes.
 func (e *Execution) abortForRerun() {
 	e.needsRerun = true
 	signalAll(unix.SIGKILL)
@@ -244,7 +254,7 @@ func (e *Execution) abortForRerun() {
 
 func (e *Execution) enforceLimits() (err error) {
 	failure, err := e.watchdog.check()
-	e.setThrottled(e.watchdog.cpuDebt > cpuBurst && len(e.processes) > 0)
+	e.setThrottled(e.watchdog.cpuDebt > cpuBurst && len(e.processes)+len(e.streams) > 0)
 	if failure == nil && e.hasNewProcesses {
 		failure = e.checkFreeSpace()
 	}

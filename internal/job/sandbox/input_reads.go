@@ -40,6 +40,8 @@ type readObserver struct {
 	// processes is set before the first process starts.
 	processes Observer
 	ranges    map[readerKey][]inputcheck.Range
+	// intactSizes has the largest argument of recordStreamRead for each path.
+	intactSizes map[string]int64
 	// pipeReaders has the processes that have ended with a pipe as their stdin, by its name in /proc.
 	pipeReaders     map[string][]Reader
 	pipeReaderCount int
@@ -47,6 +49,7 @@ type readObserver struct {
 
 func newReadObserver(paths []string) *readObserver {
 	o := &readObserver{ranges: map[readerKey][]inputcheck.Range{}, pipeReaders: map[string][]Reader{}}
+	o.intactSizes = map[string]int64{}
 	o.Observer = reads.NewObserver(paths, o.recordRead)
 	return o
 }
@@ -69,8 +72,7 @@ func (o *readObserver) InspectExit(pid, threadID int) {
 
 // prepareObservation sets e.readObserver, unless each compressed file of the task is intact.
 func (e *Execution) prepareObservation() {
-	// Only a task whose files are intact takes a fast path, after which it may run again.
-	if e.setup.AllowsDamagedInputs || e.request.Shell != nil || e.isRerun {
+	if e.setup.AllowsDamagedInputs || e.request.Shell != nil {
 		return
 	}
 	var paths []string
@@ -78,7 +80,7 @@ func (e *Execution) prepareObservation() {
 		paths = append(paths, string(path))
 	}
 	for index, file := range e.request.Files {
-		if index == 0 && e.executor.DecodeInput(file.Data) {
+		if index == 0 && (e.hasStreamedInput || e.executor.DecodeInput(file.Data)) {
 			continue
 		}
 		damage, err := inputcheck.CheckSmall(file.Data)
@@ -108,6 +110,15 @@ func (o *readObserver) recordRead(read reads.Read) {
 		ranges = limitRanges(ranges)
 	}
 	o.ranges[key] = ranges
+}
+
+// recordStreamRead needs no reader, since a stream that meets damage voids the execution.
+func (o *readObserver) recordStreamRead(path string, readSize, intactSize int64) {
+	if slices.Contains(o.ListPaths(), path) {
+		key := readerKey{path: path}
+		o.ranges[key] = limitRanges(append(o.ranges[key], inputcheck.Range{End: readSize}))
+		o.intactSizes[path] = max(o.intactSizes[path], intactSize)
+	}
 }
 
 // limitRanges returns at most maxRangeCount ranges that cover ranges.
@@ -152,7 +163,7 @@ func (o *readObserver) listReads() (listed []*sandboxpb.FileReads) {
 	for _, path := range slices.Sorted(maps.Keys(files)) {
 		file := files[path]
 		listed = append(listed, &sandboxpb.FileReads{
-			Path:   []byte(path),
+			Path: []byte(path), IntactSize: o.intactSizes[path],
 			Tested: encodeRanges(file.tested), Checked: encodeRanges(file.checked), Untested: encodeRanges(file.untested),
 		})
 	}

@@ -92,7 +92,7 @@ func (e *Execution) waitForProcesses() error {
 		defer e.events.notifier.Disable()
 	}
 	for {
-		timeout := time.Until(e.watchdog.nextCheck)
+		timeout := e.getStreamTimeout(time.Until(e.watchdog.nextCheck))
 		if e.hasUnreadEvents {
 			timeout = 0
 		} else if !e.hasRunningStage() && e.isSequential {
@@ -106,6 +106,10 @@ func (e *Execution) waitForProcesses() error {
 		var isEmpty bool
 		if hasEnded || e.hasNewProcesses || isCheckDue {
 			isEmpty, err = e.collectStatuses()
+		}
+		if len(e.streams) > 0 {
+			e.advanceStreams(isCheckDue)
+			isEmpty = len(e.streams) == 0 && (isEmpty || len(e.processes) == 0)
 		}
 		// Residents outlast the task, so its end does not spare them a check.
 		if isCheckDue && err == nil && (!isEmpty || e.isProvisional) {
@@ -122,17 +126,20 @@ func (e *Execution) waitForProcesses() error {
 
 // servePipes waits for one event, and reports whether awaited is readable.
 func (e *Execution) servePipes(awaited int, timeout time.Duration) (isReadable bool, err error) {
-	descriptors := [...]unix.PollFd{
+	const pipeCount = 5
+	descriptors := [pipeCount + maxStreamCount]unix.PollFd{
 		{Fd: int32(awaited), Events: unix.POLLIN},
 		{Fd: int32(e.stdoutPipe[0]), Events: unix.POLLIN},
 		{Fd: int32(e.stderrPipe[0]), Events: unix.POLLIN},
 		{Fd: int32(e.feeder.pipe), Events: unix.POLLOUT},
 		{Fd: int32(e.events.notifier), Events: unix.POLLIN},
 	}
+	e.setStreamPolls(descriptors[pipeCount:])
 	remaining := unix.NsecToTimespec(int64(max(timeout, 0)))
-	if _, err := unix.Ppoll(descriptors[:], &remaining, nil); err != nil && !errors.Is(err, unix.EINTR) {
+	if _, err := unix.Ppoll(descriptors[:pipeCount+len(e.streams)], &remaining, nil); err != nil && !errors.Is(err, unix.EINTR) {
 		return false, err
 	}
+	e.handleStreamPolls(descriptors[pipeCount:])
 	if descriptors[4].Revents != 0 && !e.hasNewProcesses {
 		e.events.notifier.Clear() // An earlier task has left it readable.
 	}

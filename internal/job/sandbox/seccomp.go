@@ -16,11 +16,11 @@ import (
 const (
 	x32SyscallBit = 0x40000000
 
-	// ptraceKeyArgument is the index of an argument that ptrace and fcntl ignore.
+	// ptraceKeyArgument is the index of an argument that ptrace, pidfd_getfd and fcntl ignore.
 	ptraceKeyArgument = 4
 )
 
-// ptraceKey admits the runner's own ptrace calls and leases. Tasks can read neither the runner's memory nor the filter.
+// ptraceKey admits the runner's own calls of those. Tasks can read neither the runner's memory nor the filter.
 // The runtime seeds the generator, which is ChaCha8, from the kernel.
 var ptraceKey = rand.Uint64() | 1 //nolint:gosec // See above.
 
@@ -42,7 +42,7 @@ var unavailableSyscalls = []uint32{
 	unix.SYS_ADD_KEY, unix.SYS_REQUEST_KEY, unix.SYS_KEYCTL, unix.SYS_MQ_OPEN,
 	unix.SYS_BPF, unix.SYS_PERF_EVENT_OPEN, unix.SYS_USERFAULTFD, unix.SYS_IO_URING_SETUP, unix.SYS_FANOTIFY_INIT,
 	unix.SYS_OPEN_BY_HANDLE_AT, unix.SYS_SETNS, unix.SYS_CLONE3, unix.SYS_SYSLOG, unix.SYS_QUOTACTL, unix.SYS_QUOTACTL_FD,
-	unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_PIDFD_GETFD, unix.SYS_MEMFD_SECRET,
+	unix.SYS_PROCESS_VM_READV, unix.SYS_PROCESS_VM_WRITEV, unix.SYS_MEMFD_SECRET,
 }
 
 // buildSeccompFilter returns a filter that the runner and its tasks share. Mounting
@@ -70,6 +70,8 @@ func buildSeccompFilter(hasListener bool) []bpf.Instruction {
 		seccomp.CheckArgument(unix.SYS_CLONE, 0, denyUserNamespace, allow),
 		seccomp.CheckArgument(unix.SYS_UNSHARE, 0, denyUserNamespace, allow),
 		seccomp.CheckArgument(unix.SYS_PTRACE, ptraceKeyArgument, seccomp.ReturnIfArgument(ptraceKeyArgument, ptraceKey, allow), fail(unix.ENOSYS)),
+		seccomp.CheckArgument(unix.SYS_PIDFD_GETFD, ptraceKeyArgument,
+			seccomp.ReturnIfArgument(ptraceKeyArgument, ptraceKey, allow), fail(unix.ENOSYS)),
 		// A process may change the resource limits of any other of its user, the runner included.
 		seccomp.CheckArgument(unix.SYS_PRLIMIT64, 0, seccomp.ReturnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
 		seccomp.CheckArgument(unix.SYS_IOPRIO_SET, 2, seccomp.ReturnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),

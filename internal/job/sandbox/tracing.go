@@ -44,6 +44,7 @@ func (e *Execution) startTracing() {
 	if e.request.Shell == nil {
 		e.observer = e.executor.NewObserver()
 		e.tracer = trace.NewTracer(e.observer, ptraceKey)
+		e.tracer.Intercept = func(process *trace.Suspension) bool { return e.executor.Intercept(e, process) }
 	}
 	if e.readObserver != nil {
 		e.tracer.Syscalls, e.readObserver.processes = e.readObserver, e.observer

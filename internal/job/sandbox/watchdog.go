@@ -38,6 +38,8 @@ type watchdog struct {
 	cpuTime     time.Duration
 	lastCheck   time.Time
 	isThrottled bool
+	// streamStartCPUTime is that of the runner's thread when the first stream started, or 0. What follows is the task's.
+	streamStartCPUTime time.Duration
 
 	peakMemoryBytes int64
 	transit         transitMeter
@@ -104,6 +106,9 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 	if w.runner.oomFile < 0 {
 		if usage.exceedsMemory(setup.MemoryLimitBytes+w.runner.getResidentBytes(), workspace.measureSharedMemory()) {
 			return newMemoryFailure(setup.MemoryLimitBytes), nil
+		}
+		if w.streamStartCPUTime > 0 {
+			usage.cpuTime += getCPUTime(unix.RUSAGE_THREAD) - w.streamStartCPUTime
 		}
 		w.updateCPUDebt(usage.cpuTime + getCPUTime(unix.RUSAGE_CHILDREN))
 		usage.lowerAutogroups()

@@ -48,6 +48,8 @@ type SyscallObserver interface {
 type Tracer struct {
 	// Syscalls is optional, and is set before Attach.
 	Syscalls SyscallObserver
+	// Intercept is optional, and follows Observer.InspectStart. If it returns true, the process stays stopped.
+	Intercept func(*Suspension) bool
 	// Err is set if a tracee could compute another result than without a tracer. The caller must then kill all of them.
 	Err error
 
@@ -71,6 +73,9 @@ type thread struct {
 	// resumeRequest is not 0 while the thread is held in a stop that has been handled.
 	resumeRequest int
 	resumeSignal  unix.Signal
+	// isSuspended is set during a Suspension, which may leave beforeExit.
+	isSuspended bool
+	beforeExit  func()
 
 	continuation *continuation
 	// handledRegisters are those of the latest call that a handler has interrupted. They recur after rt_sigreturn.
@@ -109,6 +114,7 @@ func (t *Tracer) HandleStatus(threadID int, status unix.WaitStatus) {
 	if ended == nil || ended.hasEnded {
 		return
 	}
+	ended.runBeforeExit()
 	if ended.hasEnded = true; !ended.precedesForkEvent {
 		delete(t.threads, threadID)
 	}
@@ -126,7 +132,7 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 	stopped, event := t.threads[threadID], int(status>>16)
 	pid, request, signal := stopped.pid, unix.PTRACE_CONT, unix.Signal(0)
 	wasInterrupted := stopped.isInterrupted
-	stopped.isInterrupted = false
+	stopped.isInterrupted, stopped.isSuspended = false, false
 	switch event {
 	case 0:
 		if status.StopSignal() != syscallStopSignal {
@@ -157,8 +163,12 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 		if t.observer.InspectStart(pid, newProcess(pid, threadID)); t.Syscalls != nil {
 			t.Syscalls.InspectExec(pid)
 		}
+		if stopped.isSuspended = t.offerSuspension(stopped); stopped.isSuspended {
+			stopped.resumeSignal = 0
+			return
+		}
 	case unix.PTRACE_EVENT_EXIT:
-		if t.Syscalls != nil {
+		if stopped.runBeforeExit(); t.Syscalls != nil {
 			t.Syscalls.InspectExit(pid, threadID)
 		}
 		exitStatus := unix.WaitStatus(stopped.getEventMessage())

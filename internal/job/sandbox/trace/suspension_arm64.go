@@ -1,0 +1,6 @@
+package trace
+
+// exitCode is empty, which turns Tracer.Intercept off.
+const exitCode = ""
+
+func (r *registers) getProgramCounter() uint64 { return 0 }
