@@ -2,6 +2,7 @@ package blob
 
 import (
 	"errors"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -13,7 +14,7 @@ import (
 )
 
 // A block file is a pair of files. PATH.data holds exactly the bytes. PATH.crc holds a frame
-// (segment_index.go) with size[8] checksum[8], followed by the CRC-32C of each block.
+// (segment_index.go) with size[8] checksum[8], followed by the CRC-32C of each block. It may also have PATH.parity (parity.go).
 const (
 	dataSuffix = ".data"
 	crcSuffix  = ".crc"
@@ -40,9 +41,9 @@ func getCRCOffset(dataOffset int64) int64 { return blockFileHeaderSize + dataOff
 // blockWriter writes a block file. With O_DIRECT it leaves no dirty pages that could
 // delay its own fsync or a group commit; without, it paces the kernel's writeback.
 type blockWriter struct {
-	data, crcs vfs.File
-	isDirect   bool
-	queue      *diskQueue
+	data, crcs, parity vfs.File
+	isDirect           bool
+	queue              *diskQueue
 }
 
 // openBlockWriter creates the files of path, or opens them and keeps their content.
@@ -55,7 +56,11 @@ func (s *Store) openBlockWriter(path string) (*blockWriter, error) {
 	if err != nil {
 		return nil, errors.Join(err, data.Close())
 	}
-	return &blockWriter{data, crcs, enableDirectIO(data), s.diskQueue}, nil
+	parity, err := s.fs.OpenReadWrite(path+paritySuffix, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, errors.Join(err, data.Close(), crcs.Close())
+	}
+	return &blockWriter{data, crcs, parity, enableDirectIO(data), s.diskQueue}, nil
 }
 
 // writeChunk writes at most chunkSize bytes at a multiple of chunkSize. Calls may be concurrent.
@@ -65,6 +70,9 @@ func (w *blockWriter) writeChunk(chunk []byte, offset int64) error {
 		crcs = littleEndian.AppendUint32(crcs, checksum.ComputeBlock(block))
 	}
 	if _, err := w.crcs.WriteAt(crcs, getCRCOffset(offset)); err != nil {
+		return err
+	}
+	if err := writeParity(w.parity, chunk, offset); err != nil {
 		return err
 	}
 	if !w.isDirect {
@@ -100,7 +108,7 @@ func (w *blockWriter) syncFiles() error {
 }
 
 // close ignores errors, because only syncFiles establishes durability.
-func (w *blockWriter) close() { _, _ = w.data.Close(), w.crcs.Close() }
+func (w *blockWriter) close() { _, _, _ = w.data.Close(), w.crcs.Close(), w.parity.Close() }
 
 // readBlockFileChecksum validates the header of a finished block file, and returns its checksum.
 func readBlockFileChecksum(fileSystem vfs.FS, path string, size int64) (uint64, error) {
@@ -154,12 +162,17 @@ func readBlocks(fileSystem vfs.FS, path string, fileSize int64, destination []by
 	return nil
 }
 
-// transferBlockFile applies operation, a link or a rename, to both files.
+// transferBlockFile applies operation, a link or a rename, to each file.
 func transferBlockFile(operation func(source, destination string) error, source, destination string) error {
+	if err := operation(source+paritySuffix, destination+paritySuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	if err := operation(source+crcSuffix, destination+crcSuffix); err != nil {
 		return err
 	}
 	return operation(source+dataSuffix, destination+dataSuffix)
 }
 
-func (s *Store) removeBlockFile(path string) { s.removePaths(path+dataSuffix, path+crcSuffix) }
+func (s *Store) removeBlockFile(path string) {
+	s.removePaths(path+dataSuffix, path+crcSuffix, path+paritySuffix)
+}

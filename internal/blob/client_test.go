@@ -121,7 +121,7 @@ func TestComposeOnDisk(t *testing.T) {
 			requireSameBytes(t, expected, actual)
 		}
 	}
-	require.Len(t, listFiles(vfs.Default, node.store.largeDirectory, ""), 3*5)
+	require.Len(t, listFiles(vfs.Default, node.store.largeDirectory, ""), 4*5)
 	// A reader ends its lease in the background, and a leased copy keeps its files.
 	waitUntil(t, "every lease is released", func() bool { return countOpenCopies(node.store) == 0 })
 	require.NoError(t, node.store.DeleteCopies(makeIDs(10, 11, 12, 13, 14, 15, 16)))
@@ -186,6 +186,7 @@ func TestReplicateUsesTheIntactCopy(t *testing.T) {
 
 		require.NoError(t, c.west.store.DeleteCopies([]*blobpb.WriteID{blob.Id}))
 		require.NoError(t, c.client.Replicate(t.Context(), c.east.id, makeID(2), blob), "a repeated call needs no source")
+		removeParity(t, c.east.store)
 		requireCode(t, rpc.Corrupt, c.client.Replicate(t.Context(), c.east.id, makeID(3), blob))
 		requireCode(t, rpc.Absent, c.east.store.CheckCopy(t.Context(), makeID(3), false))
 		require.Empty(t, listFiles(c.east.store.fs, c.east.store.incomingDirectory, ""))
@@ -245,7 +246,7 @@ func TestUncommittedWritesAreRemoved(t *testing.T) {
 			c.client.renewalInterval = 20 * time.Millisecond
 			writer := c.client.NewWriter(t.Context(), c.west.id, makeID(1), -1, Part{})
 			require.NoError(t, writeChunks(writer, data))
-			waitUntil(t, "the upload has files", func() bool { return len(listDataFiles(c.west.store)) == 2 })
+			waitUntil(t, "the upload has files", func() bool { return len(listDataFiles(c.west.store)) == 3 })
 			endWrite(t, c, writer)
 			waitUntil(t, "the upload is removed", func() bool {
 				return len(listDataFiles(c.west.store)) == 0 && c.west.store.space.usedBytes.Load() == 0

@@ -27,6 +27,8 @@ const (
 	relocationBatchBytes = 512 << 10
 	// nameChecksPerPass bounds the segments whose names one pass checks.
 	nameChecksPerPass = 256
+	// uncoveredSegmentsPerPass paces the first parity of sealed segments, as after an upgrade.
+	uncoveredSegmentsPerPass = 1
 )
 
 // segmentState is a snapshot of the fields that Store.mutex guards.
@@ -144,13 +146,24 @@ func (s *Store) Compact(ctx context.Context) error {
 	return err
 }
 
-// flushSegments removes the segments without live records and updates the index files of the others.
+// flushSegments removes the segments without live records and updates the parity and index files of the others.
 func (s *Store) flushSegments() error {
 	var err error
+	uncoveredCount := 0
 	for _, state := range s.listSegments() {
-		if !s.removeSegmentIfEmpty(state.segment) {
-			err = cmp.Or(err, s.flushIndexFile(state.segment))
+		g := state.segment
+		if s.removeSegmentIfEmpty(g) {
+			continue
 		}
+		paritySize := g.paritySize.Load()
+		isUncovered := paritySize == 0 && state.sealed
+		if isUncovered {
+			uncoveredCount++
+		}
+		if paritySize < state.size && (!isUncovered || uncoveredCount <= uncoveredSegmentsPerPass) {
+			err = cmp.Or(err, s.extendSegmentParity(g, state.size))
+		}
+		err = cmp.Or(err, s.flushIndexFile(g))
 	}
 	return err
 }
@@ -163,7 +176,7 @@ func (s *Store) removeSegmentIfEmpty(g *segment) bool {
 	}
 	s.mutex.Unlock()
 	if isEmpty {
-		s.removePaths(g.path+segmentSuffix, g.path+indexSuffix)
+		s.removePaths(g.path+segmentSuffix, g.path+indexSuffix, g.path+paritySuffix)
 		g.release()
 		s.space.addUsage(-g.size)
 	}

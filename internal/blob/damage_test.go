@@ -93,6 +93,7 @@ func TestDamagedDataIsNotRestoredFromItself(t *testing.T) {
 		path := findFile(t, c.east.store, map[bool]string{false: segmentSuffix, true: dataSuffix}[size > MaxSmallSize])
 		flipBit(t, c.east.store.fs, path, 500)
 		requireCode(t, rpc.Corrupt, c.east.store.CheckCopy(t.Context(), makeID(1), true))
+		removeParity(t, c.east.store)
 		requireCode(t, rpc.Corrupt, c.client.Replicate(t.Context(), c.east.id, makeID(1), describeBlob(1, data, c.east)))
 		require.Contains(t, listDataFiles(c.east.store), path)
 	}

@@ -14,6 +14,7 @@
 //	format-N                           empty; each version that has opened the store is in the name, where a bit flip cannot change it
 //	segments/NUMBER-SALT.segment       records (record.go)
 //	segments/NUMBER-SALT.index         a cache of the segment's live records (segment_index.go)
+//	segments/*.parity, large/*.parity  optional; corrects a bad sector (parity.go)
 //	large/ID-SIZE-NUMBER.data, .crc    a block file (block_file.go)
 //	large/ID-SIZE-NUMBER.label         the label of either kind of large copy (label.go)
 //	large/ID-SIZE-NUMBER.corrupt       empty; the copy was found damaged (corruption_marker.go)

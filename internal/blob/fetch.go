@@ -3,6 +3,7 @@ package blob
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -59,12 +60,14 @@ func (s *source) getRank(transport *rpc.Transport) int {
 }
 
 // fetch is the attempts to read one chunk. Each chunk may try every copy, so
-// a blob is readable as long as each chunk is intact somewhere.
+// a blob is readable as long as each chunk is intact somewhere. A damaged copy is tried again last, with its parity.
 type fetch struct {
 	offset, length int64
 	// triedSources and pendingSources are sets of indexes into reader.sources.
 	triedSources, pendingSources uint64
-	replies                      chan fetchReply
+	// damagedSources have replied with Corrupt, and paritySources are those that have been asked again.
+	damagedSources, paritySources uint64
+	replies                       chan fetchReply
 }
 
 type fetchReply struct {
@@ -74,7 +77,7 @@ type fetchReply struct {
 }
 
 func (r *reader) startFetch(offset, length int64) *fetch {
-	f := &fetch{offset: offset, length: length, replies: make(chan fetchReply, len(r.sources))}
+	f := &fetch{offset: offset, length: length, replies: make(chan fetchReply, 2*len(r.sources))}
 	r.tryNextSource(f)
 	return f
 }
@@ -88,6 +91,10 @@ func (r *reader) tryNextSource(f *fetch) bool {
 				bestIndex, bestRank = i, rank
 			}
 		}
+	}
+	if untried := f.damagedSources &^ f.paritySources; bestIndex < 0 && untried != 0 {
+		bestIndex = bits.TrailingZeros64(untried)
+		f.paritySources |= 1 << bestIndex
 	}
 	if bestIndex < 0 {
 		return false
@@ -103,6 +110,7 @@ func (r *reader) sendRequest(f *fetch, sourceIndex int) {
 	node := rpc.NodeID(s.copy.Node)
 	request := &blobpb.ReadRequest{Id: s.copy.Id, Offset: f.offset, Length: f.length, Size: r.blob.Size, Checksum: r.blob.Checksum}
 	request.WithLabel = r.label != nil && f.offset == r.start
+	request.UseParity = f.paritySources&(1<<sourceIndex) != 0
 	if r.needsLease {
 		// Only the first request acquires the lease, so read-ahead that arrives after the release holds nothing.
 		if request.AcquireLease = s.lease == nil; request.AcquireLease {
@@ -151,13 +159,18 @@ func (r *reader) waitForFetch(f *fetch) ([]byte, error) {
 				return reply.data, nil
 			}
 			f.pendingSources &^= 1 << reply.sourceIndex
+			// A source's last reply counts, so a correction that could not be tried is no proof of a loss.
+			failures = slices.DeleteFunc(failures, func(old fetchReply) bool { return old.sourceIndex == reply.sourceIndex })
 			failures = append(failures, reply)
+			if rpc.GetCode(reply.err) == rpc.Corrupt {
+				f.damagedSources |= 1 << reply.sourceIndex
+			}
 			r.tryNextSource(f)
 		case <-timer.C:
 			if isLastWait {
 				return nil, rpc.Errorf(rpc.Unreachable, "read blob %v at offset %d: no copy answered in %v", makeKey(r.blob.Id), f.offset, r.client.progressTimeout)
 			}
-			if isLastWait = bits.OnesCount64(f.triedSources) == len(r.sources); isLastWait {
+			if isLastWait = bits.OnesCount64(f.triedSources) == len(r.sources) && f.damagedSources == f.paritySources; isLastWait {
 				timer.Reset(r.client.progressTimeout)
 				continue
 			}

@@ -145,6 +145,13 @@ func flipBit(t testing.TB, fileSystem vfs.FS, path string, offset int64) {
 	require.NoError(t, err)
 }
 
+// removeParity leaves the copies of store like those of format version 3.
+func removeParity(t testing.TB, store *Store) {
+	for _, path := range listFiles(store.fs, store.fs.PathDir(store.largeDirectory), paritySuffix) {
+		require.NoError(t, store.fs.Remove(path))
+	}
+}
+
 // testNode is a served store.
 type testNode struct {
 	id     rpc.NodeID

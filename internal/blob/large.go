@@ -165,14 +165,23 @@ func (c *largeCopy) getExtentPath(e extent) string {
 
 // readAt fills destination, of at most chunkSize, with verified bytes. The range must be inside the copy.
 func (c *largeCopy) readAt(fileSystem vfs.FS, destination []byte, offset int64) error {
+	return c.forEachExtent(destination, offset, func(path string, fileSize int64, part []byte, offset int64) error {
+		return c.store.recordCorruption(c.entry, readBlocks(fileSystem, path, fileSize, part, offset))
+	})
+}
+
+// forEachExtent lets read fill each part of destination from its block file.
+func (c *largeCopy) forEachExtent(
+	destination []byte, offset int64, read func(path string, fileSize int64, part []byte, offset int64) error,
+) error {
 	c.layoutMutex.RLock()
 	defer c.layoutMutex.RUnlock()
 	for i := c.extents.findExtent(offset); len(destination) > 0; i++ {
 		e := c.extents[i]
 		remaining := e.end - offset
 		length := min(int64(len(destination)), remaining)
-		if err := readBlocks(fileSystem, c.getExtentPath(e), e.partSize, destination[:length], e.offset+e.length-remaining); err != nil {
-			return c.store.recordCorruption(c.entry, err)
+		if err := read(c.getExtentPath(e), e.partSize, destination[:length], e.offset+e.length-remaining); err != nil {
+			return err
 		}
 		destination, offset = destination[length:], offset+length
 	}

@@ -30,7 +30,7 @@ func flipDataBit(t *testing.T, node testNode, offset int64) {
 	flipBit(t, node.store.fs, listFiles(node.store.fs, memoryDirectory, dataSuffix)[0], offset)
 }
 
-// One damaged copy is read from the other; two damaged copies give an error.
+// One damaged copy is read from the other; two damaged copies without parity give an error.
 func TestReaderSwitchesCopiesOnDamage(t *testing.T) {
 	t.Parallel()
 	c, data := newTestCluster(t, vfs.NewMem(), manualTuning), makeData(1, 8*chunkSize)
@@ -49,6 +49,12 @@ func TestReaderSwitchesCopiesOnDamage(t *testing.T) {
 	})
 
 	flipDataBit(t, c.east, 7*chunkSize)
+	removeParity(t, c.east.store)
+	actual, err = readBlob(t.Context(), c.client, blob, 0, blob.Size)
+	require.NoError(t, err)
+	requireSameBytes(t, data, actual)
+
+	removeParity(t, c.west.store)
 	actual, err = readBlob(t.Context(), c.client, blob, 0, blob.Size)
 	requireCode(t, rpc.Corrupt, err)
 	require.True(t, bytes.HasPrefix(data[:7*chunkSize], actual))

@@ -108,7 +108,8 @@ func (s *Store) recoverSegments() error {
 			continue
 		}
 		if !group.hasSuffix(segmentSuffix) {
-			s.removePaths(s.fs.PathJoin(s.segmentDirectory, group.stem+indexSuffix))
+			path := s.fs.PathJoin(s.segmentDirectory, group.stem)
+			s.removePaths(path+indexSuffix, path+paritySuffix)
 			continue
 		}
 		// The number in memory is independent of the name, because a partial rollback can repeat a number.
@@ -148,7 +149,9 @@ func (s *Store) recoverSegment(g *segment) error {
 		return classifyReadError(g.path+segmentSuffix, err)
 	}
 	g.size = info.Size()
-	if !stored.hasTable {
+	if stored.hasTable {
+		s.recoverParitySize(g)
+	} else {
 		content, err := readFile(s.fs, g.path+segmentSuffix)
 		if err != nil {
 			return err

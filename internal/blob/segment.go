@@ -29,6 +29,8 @@ type segment struct {
 	file vfs.File
 	// references counts the segment table and the reads in progress.
 	references atomic.Int32
+	// paritySize is the part of the file that its parity covers. It changes under Store.compactionMutex.
+	paritySize atomic.Int64
 
 	// Guarded by Store.mutex.
 	size, liveBytes int64

@@ -205,6 +205,9 @@ func (s *server) handleRead(_ context.Context, _ rpc.NodeID, request *blobpb.Rea
 	}
 	defer func() { <-s.readSlots }()
 	o, err := s.openLeasedCopy(request.Id, request.Lease, request.AcquireLease)
+	if request.UseParity && rpc.GetCode(err) == rpc.Corrupt {
+		o, err = s.store.correctRecord(makeKey(request.Id), err)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -212,7 +215,12 @@ func (s *server) handleRead(_ context.Context, _ rpc.NodeID, request *blobpb.Rea
 	if err := o.compareContent(request.Size, request.Checksum); err != nil {
 		return nil, err
 	}
-	data, err := o.readRange(request.Offset, request.Length)
+	var data []byte
+	if request.UseParity {
+		data, err = o.readRangeWith(request.Offset, request.Length, o.large.readCorrected)
+	} else {
+		data, err = o.readRange(request.Offset, request.Length)
+	}
 	response := &blobpb.ReadResponse{Data: data}
 	if err == nil && request.WithLabel {
 		response.Label, err = o.readLabel()

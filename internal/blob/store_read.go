@@ -80,6 +80,13 @@ func checkRange(offset, length, size int64) error {
 
 // readRange returns at most chunkSize verified bytes.
 func (o openCopy) readRange(offset, length int64) ([]byte, error) {
+	return o.readRangeWith(offset, length, func(data []byte, offset int64) error {
+		return o.large.readAt(o.large.store.fs, data, offset)
+	})
+}
+
+// readRangeWith calls read only for a large copy.
+func (o openCopy) readRangeWith(offset, length int64, read func(data []byte, offset int64) error) ([]byte, error) {
 	if err := checkRange(offset, length, o.size); err != nil {
 		return nil, err
 	}
@@ -90,7 +97,7 @@ func (o openCopy) readRange(offset, length int64) ([]byte, error) {
 		return o.data[offset : offset+length], nil
 	}
 	data := make([]byte, length)
-	if err := o.large.readAt(o.large.store.fs, data, offset); err != nil {
+	if err := read(data, offset); err != nil {
 		return nil, err
 	}
 	return data, nil
@@ -152,7 +159,7 @@ func (s *Store) findIntactEntry(k key) (entry, error) {
 }
 
 // CheckCopy returns nil, Absent or Corrupt, or another error if it cannot tell.
-// With verify it reads every block from the disk, and records a damaged copy as corrupt.
+// With verify it reads every block from the disk, records a damaged copy as corrupt, and renews missing parity.
 func (s *Store) CheckCopy(ctx context.Context, id *blobpb.WriteID, verify bool) error {
 	k := makeKey(id)
 	if e, err := s.findIntactEntry(k); err != nil || !verify && !e.isLarge() {
@@ -168,7 +175,13 @@ func (s *Store) CheckCopy(ctx context.Context, id *blobpb.WriteID, verify bool) 
 	if !verify || o.large == nil {
 		return nil
 	}
-	return o.large.verifyOnDisk(ctx)
+	isPlain := o.large.isPlain() // The parts of any other copy are temporary.
+	return o.large.scanOnDisk(ctx, func(chunk []byte, offset int64) error {
+		if isPlain {
+			s.refreshParity(o.large.path, chunk, offset)
+		}
+		return nil
+	})
 }
 
 // hasCopy reports whether a write of this content to id has already succeeded.

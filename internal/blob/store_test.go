@@ -106,6 +106,7 @@ func TestDamageToOneFile(t *testing.T) {
 	for _, path := range listDataFiles(store) {
 		content, err := readFile(memory, path)
 		require.NoError(t, err)
+		isOptional := strings.HasSuffix(path, indexSuffix) || strings.HasSuffix(path, paritySuffix)
 		for trial := range 12 {
 			clone, offset := memory.CrashClone(vfs.CrashCloneCfg{}), random.IntN(len(content))
 			if trial%2 == 0 {
@@ -119,13 +120,13 @@ func TestDamageToOneFile(t *testing.T) {
 			case trial < 4:
 				require.NoError(t, replaceFile(clone, "/temporary", path, content[:offset]))
 				maxLostCount = 40
-			case strings.HasSuffix(path, indexSuffix):
-				require.NoError(t, replaceFile(clone, "/temporary", path, content)) // Its rename was not synced.
+			case isOptional:
+				require.NoError(t, replaceFile(clone, "/temporary", path, content)) // It was not synced.
 				fallthrough
 			default:
 				flipBit(t, clone, path, int64(offset))
 			}
-			if strings.HasSuffix(path, indexSuffix) {
+			if isOptional {
 				maxLostCount = 0
 			} else if strings.Contains(path, "large") {
 				maxLostCount = 1 // CrashClone separates hard links.
@@ -274,7 +275,7 @@ func TestFileOutlivesDeletion(t *testing.T) {
 	require.NoError(t, file.Verify(t.Context(), 0, blockSize))
 	requireCode(t, rpc.Corrupt, file.Verify(t.Context(), 2*blockSize-1, 1))
 	require.NoError(t, file.Close())
-	require.Len(t, listDataFiles(store), 3)
+	require.Len(t, listDataFiles(store), 4)
 	require.NoError(t, store.CheckCopy(t.Context(), makeID(1), true), "the second write is independent of the first")
 }
 
@@ -317,6 +318,6 @@ func TestReadsRaceCompactionAndConsolidation(t *testing.T) {
 		}
 	}
 	waitUntil(t, "background work is complete", func() bool {
-		return len(listFiles(store.fs, store.largeDirectory, "")) == 2*3 && len(listFiles(store.fs, store.segmentDirectory, segmentSuffix)) == 1
+		return len(listFiles(store.fs, store.largeDirectory, "")) == 2*4 && len(listFiles(store.fs, store.segmentDirectory, segmentSuffix)) == 1
 	})
 }

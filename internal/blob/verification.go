@@ -35,7 +35,12 @@ func (s *Store) verifyRecord(ctx context.Context, e entry) error {
 }
 
 // verifyOnDisk reads the header or manifest, the CRCs and the data of a loaded copy.
-func (c *largeCopy) verifyOnDisk(ctx context.Context) (err error) {
+func (c *largeCopy) verifyOnDisk(ctx context.Context) error {
+	return c.scanOnDisk(ctx, func([]byte, int64) error { return nil })
+}
+
+// scanOnDisk is verifyOnDisk that passes each verified chunk to consume.
+func (c *largeCopy) scanOnDisk(ctx context.Context, consume func(chunk []byte, offset int64) error) (err error) {
 	s, size := c.store, c.entry.getSize()
 	c.layoutMutex.RLock()
 	if c.isComposed {
@@ -47,7 +52,7 @@ func (c *largeCopy) verifyOnDisk(ctx context.Context) (err error) {
 	if err != nil {
 		return s.recordCorruption(c.entry, err)
 	}
-	return c.scanChunksIn(ctx, s.uncachedFS, 0, size, func([]byte, int64) error { return nil })
+	return c.scanChunksIn(ctx, s.uncachedFS, 0, size, consume)
 }
 
 // restoreFromOwnData stores a damaged copy again if its bytes match sum, so that

@@ -531,11 +531,13 @@ type ReadRequest struct {
 	Offset int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
 	Length int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	// The size and checksum that the whole copy must have.
-	Size          int64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
-	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Lease         uint64 `protobuf:"fixed64,6,opt,name=lease,proto3" json:"lease,omitempty"`
-	AcquireLease  bool   `protobuf:"varint,7,opt,name=acquire_lease,json=acquireLease,proto3" json:"acquire_lease,omitempty"`
-	WithLabel     bool   `protobuf:"varint,15,opt,name=with_label,json=withLabel,proto3" json:"with_label,omitempty"`
+	Size         int64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
+	Checksum     uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Lease        uint64 `protobuf:"fixed64,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	AcquireLease bool   `protobuf:"varint,7,opt,name=acquire_lease,json=acquireLease,proto3" json:"acquire_lease,omitempty"`
+	// Correct damage with the copy's parity.
+	UseParity     bool `protobuf:"varint,8,opt,name=use_parity,json=useParity,proto3" json:"use_parity,omitempty"`
+	WithLabel     bool `protobuf:"varint,15,opt,name=with_label,json=withLabel,proto3" json:"with_label,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (x *ReadRequest) GetLease() uint64 {
 func (x *ReadRequest) GetAcquireLease() bool {
 	if x != nil {
 		return x.AcquireLease
+	}
+	return false
+}
+
+func (x *ReadRequest) GetUseParity() bool {
+	if x != nil {
+		return x.UseParity
 	}
 	return false
 }
@@ -1272,7 +1281,7 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x05label\x18\x0f \x01(\fR\x05label\"J\n" +
 	"\fLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12$\n" +
-	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\xed\x01\n" +
+	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\x8c\x02\n" +
 	"\vReadRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x16\n" +
@@ -1281,6 +1290,8 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x14\n" +
 	"\x05lease\x18\x06 \x01(\x06R\x05lease\x12#\n" +
 	"\racquire_lease\x18\a \x01(\bR\facquireLease\x12\x1d\n" +
+	"\n" +
+	"use_parity\x18\b \x01(\bR\tuseParity\x12\x1d\n" +
 	"\n" +
 	"with_label\x18\x0f \x01(\bR\twithLabel\"8\n" +
 	"\fReadResponse\x12\x12\n" +
