@@ -39,6 +39,10 @@ func (f *fixture) getNodeName(stored *blobpb.Copy) string {
 
 // corruptCopy alters one byte near the end of a large copy.
 func (f *fixture) corruptCopy(source *blobpb.Blob, stored *blobpb.Copy) {
+	f.overwriteCopy(stored, "\n", source.Size-4)
+}
+
+func (f *fixture) overwriteCopy(stored *blobpb.Copy, text string, offset int64) {
 	file, err := f.cluster.GetNode(f.getNodeName(stored)).Store.OpenFile(f.Context(), stored.Id)
 	require.NoError(f, err)
 	defer file.Close()
@@ -46,7 +50,7 @@ func (f *fixture) corruptCopy(source *blobpb.Blob, stored *blobpb.Copy) {
 	handle, err := os.OpenFile(file.Path, os.O_WRONLY, 0)
 	require.NoError(f, err)
 	defer handle.Close()
-	_, err = handle.WriteAt([]byte("\n"), source.Size-4)
+	_, err = handle.WriteAt([]byte(text), offset)
 	require.NoError(f, err)
 }
 
@@ -66,10 +70,15 @@ func TestDamagedCopyNeverGivesAWrongAnswer(t *testing.T) {
 	require.Equal(t, "300000\n1\n1\n300000\n", f.runJob(f.newSpec(mapPhase("wc -l"))))
 	require.Equal(t, "600002\n", f.runJob(f.newSpec(reducePhase("wc -l", 1))))
 
-	f.putObjects(map[string]string{"lost": content})
-	lost := f.getObject("lost").Blob
-	for _, stored := range lost.Copies {
-		f.corruptCopy(lost, stored)
+	// Parity corrects one sector of each copy, and not 64 KiB.
+	f.putObjects(map[string]string{"correctable": content, "lost": content})
+	correctable := f.getObject("correctable").Blob
+	for _, stored := range correctable.Copies {
+		f.corruptCopy(correctable, stored)
+	}
+	require.Equal(t, "300000\n", f.runJob(api.JobSpec{Phases: []api.Phase{mapPhase("wc -l")}, Inputs: []string{f.getURL("correctable")}}))
+	for _, stored := range f.getObject("lost").Blob.Copies {
+		f.overwriteCopy(stored, strings.Repeat("\n", 64<<10), 0)
 	}
 	for _, phase := range []api.Phase{mapPhase("wc -l"), reducePhase("wc -l", 1)} {
 		id := f.submitJob(api.JobSpec{Phases: []api.Phase{phase}, Inputs: []string{f.getURL("lost")}})
