@@ -40,6 +40,9 @@ func TestScrubVerifiesEachCopyWithinItsInterval(t *testing.T) {
 			for sequence := range uint64(copyCount) {
 				require.NoError(t, store.Put(&blobpb.WriteID{Shard: uint32(sequence % shardCount), Writer: 1, Sequence: sequence}, data, checksum.Compute(data), nil))
 			}
+			time.Sleep(2 * time.Second) // The store reads the segment once for its parity.
+			synctest.Wait()
+			clear(verificationTimes)
 			for range 4 * interval / runDuration {
 				// With scrubStartTime set, the first pass is paced, as that of a large store is.
 				w := &storageWorker{Service: &Service{config: Config{ScrubInterval: interval, FS: disk, Directory: "/"}, logger: slog.Default()}, store: store, scrubStartTime: time.Now().Add(-interval)}
