@@ -1,5 +1,7 @@
 package api
 
+import "time"
+
 // User is an account. It is also the request that creates one.
 type User struct {
 	Name          string `json:"name"`
@@ -74,6 +76,9 @@ type NodeStatus struct {
 	Site    string   `json:"site"`
 	Address string   `json:"address"`
 	Roles   []string `json:"roles"`
+	Rack    string   `json:"rack,omitempty"`
+	// MaintenanceUntil is set while the node is in maintenance.
+	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	// Version is the build of the node's last start.
 	Version string `json:"version"`
 	// TaskState is empty if the node is not meant to run tasks.

@@ -10,6 +10,8 @@ const (
 	ProblemUnreachable = "unreachable"
 	// ProblemUnderreplicated means that the record names fewer copies in a site than its bucket requires.
 	ProblemUnderreplicated = "underreplicated"
+	// ProblemColocated means that the copy shares a rack with another, although its site has other racks.
+	ProblemColocated = "colocated"
 )
 
 // FsckProblem is one fault of one record.
@@ -38,6 +40,7 @@ type FsckSummary struct {
 	CorruptCount         int64 `json:"corrupt_count"`
 	UnreachableCount     int64 `json:"unreachable_count"`
 	UnderreplicatedCount int64 `json:"underreplicated_count"`
+	ColocatedCount       int64 `json:"colocated_count"`
 }
 
 // AddProblem counts a problem of the given kind.
@@ -51,12 +54,14 @@ func (s *FsckSummary) AddProblem(kind string) {
 		s.UnreachableCount++
 	case ProblemUnderreplicated:
 		s.UnderreplicatedCount++
+	case ProblemColocated:
+		s.ColocatedCount++
 	}
 }
 
 // CountProblems returns the number of problems of all kinds.
 func (s *FsckSummary) CountProblems() int64 {
-	return s.MissingCount + s.CorruptCount + s.UnreachableCount + s.UnderreplicatedCount
+	return s.MissingCount + s.CorruptCount + s.UnreachableCount + s.UnderreplicatedCount + s.ColocatedCount
 }
 
 // FsckLine is one line of a check's stream, with one field set.

@@ -105,3 +105,26 @@ type BucketSettings struct {
 	// CopiesPerSite is 1 or 2.
 	CopiesPerSite uint32 `json:"copies_per_site"`
 }
+
+// NodeSelection names nodes, or else a rack.
+type NodeSelection struct {
+	Nodes []string `json:"nodes,omitempty"`
+	Rack  string   `json:"rack,omitempty"`
+}
+
+// StopCheck says whether nodes can stop, together with those in maintenance, while every object stays readable and
+// writes continue.
+type StopCheck struct {
+	Nodes []string `json:"nodes"`
+	// Problems is empty if they can.
+	Problems []string `json:"problems"`
+	Warnings []string `json:"warnings"`
+}
+
+// MaintenanceRequest starts or extends the maintenance of nodes if they pass a StopCheck, or ends it.
+type MaintenanceRequest struct {
+	NodeSelection
+	DurationSeconds float64 `json:"duration_seconds,omitempty"`
+	// End without a selection applies to all nodes.
+	End bool `json:"end,omitempty"`
+}

@@ -60,3 +60,13 @@ func (c *Client) SetBucketSettings(ctx context.Context, bucket string, settings 
 	_, err := callAPI[api.BucketSettings](ctx, c, request{method: http.MethodPut, path: "admin/buckets/" + escapeSegment(bucket) + "/settings", holdTime: changeHoldTime}, settings)
 	return err
 }
+
+// CheckStop tells whether nodes can stop without a failed read or write. It requires an administrator.
+func (c *Client) CheckStop(ctx context.Context, nodes api.NodeSelection) (*api.StopCheck, error) {
+	return callAPI[api.StopCheck](ctx, c, request{method: http.MethodPost, path: "admin/ok-to-stop", holdTime: changeHoldTime}, nodes)
+}
+
+// SetMaintenance fails with Conflict if the nodes cannot stop. It requires an administrator.
+func (c *Client) SetMaintenance(ctx context.Context, change api.MaintenanceRequest) (*api.StopCheck, error) {
+	return callAPI[api.StopCheck](ctx, c, request{method: http.MethodPost, path: "admin/maintenance", holdTime: changeHoldTime}, change)
+}

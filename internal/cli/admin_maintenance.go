@@ -36,9 +36,9 @@ func newAdminFsckCommand() *cobra.Command {
 		if *asJSON {
 			err = printJSONLines(in.stdout, []api.FsckLine{{Summary: summary}})
 		} else {
-			_, err = fmt.Fprintf(in.stdout, "%d records (%s), %d copies: %d missing, %d corrupt, %d unreachable, %d underreplicated\n",
+			_, err = fmt.Fprintf(in.stdout, "%d records (%s), %d copies: %d missing, %d corrupt, %d unreachable, %d underreplicated, %d colocated\n",
 				summary.RecordCount, formatBytes(summary.ByteCount), summary.CopyCount,
-				summary.MissingCount, summary.CorruptCount, summary.UnreachableCount, summary.UnderreplicatedCount)
+				summary.MissingCount, summary.CorruptCount, summary.UnreachableCount, summary.UnderreplicatedCount, summary.ColocatedCount)
 		}
 		if count := summary.CountProblems(); err == nil && count > 0 {
 			return fmt.Errorf("the check found problems: %d", count)

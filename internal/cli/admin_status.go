@@ -62,7 +62,7 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 		printRow(table, group.Name, cmp.Or(group.Leader, "none"), group.Term, group.AppliedIndex, lag, strings.Join(replicas, ", "))
 	}
 	printRow(table)
-	printRow(table, "NODE", "SITE", "ROLES", "STATE", "LIVE", "REPLICAS", "FREE", "COPIES", "TASKS", "VERSION")
+	printRow(table, "NODE", "SITE", "ROLES", "STATE", "LIVE", "REPLICAS", "FREE", "COPIES", "TASKS", "RACK", "VERSION")
 	for _, node := range status.Nodes {
 		live, storage := formatYesNo(node.Live), []any{"-", "-", "-"}
 		if node.DownSeconds > 0 {
@@ -78,7 +78,11 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 		if node.TaskState != "" && node.TaskState != api.TasksAccepted {
 			storage[2] = fmt.Sprintf("%v (%s)", storage[2], node.TaskState)
 		}
-		printRow(table, node.Name, node.Site, strings.Join(node.Roles, ","), node.State, live, node.ReplicaCount, storage[0], storage[1], storage[2], cmp.Or(node.Version, "-"))
+		if !node.MaintenanceUntil.IsZero() {
+			node.State += fmt.Sprintf(" (maintenance for %v)", max(time.Until(node.MaintenanceUntil), 0).Round(time.Second))
+		}
+		printRow(table, node.Name, node.Site, strings.Join(node.Roles, ","), node.State, live, node.ReplicaCount,
+			storage[0], storage[1], storage[2], cmp.Or(node.Rack, "-"), cmp.Or(node.Version, "-"))
 	}
 	return table.Flush()
 }

@@ -14,8 +14,8 @@ import (
 )
 
 func newAdminNodeCommand() *cobra.Command {
-	return newGroupCommand("node", "Cordon, drain and remove nodes",
-		newCordonCommand(),
+	return newGroupCommand("node", "Stop, cordon, drain and remove nodes",
+		newStopCheckCommand(), newMaintenanceCommand(), newCordonCommand(),
 		newChangeCommand("uncordon NODE", "Start tasks on a cordoned node again", "", (*client.Client).UncordonNode),
 		newChangeCommand("drain NODE", "Move a node's copies and replicas to the other nodes of its site",
 			"drain even if they do not fit", (*client.Client).DrainNode),

@@ -78,11 +78,12 @@ func newDevSubcommand(usage, summary string, action devAction) *cobra.Command {
 func addDevOptionFlags(command *cobra.Command) func() (devcluster.Options, error) {
 	flags := command.Flags()
 	storageNodes := flags.Int("storage-nodes", devcluster.DefaultStorageNodes, "storage nodes in each data site")
+	rackCount := flags.Uint("racks", 0, "spread each site's storage nodes over this many racks")
 	roundTrip := flags.Duration("rtt", devcluster.DefaultRoundTrip, "round-trip time between sites")
 	shardCount := flags.Int("shards", 0, "metadata shards of a new cluster (default 4)")
 	nodeArguments := flags.StringArray("node-arg", nil, "an argument for each 'mobula node' process, such as --node-arg=--no-cgroups; may repeat")
 	return func() (devcluster.Options, error) {
-		options := devcluster.Options{ShardCount: *shardCount, NodeArguments: *nodeArguments}
+		options := devcluster.Options{ShardCount: *shardCount, NodeArguments: *nodeArguments, RackCount: int(*rackCount)}
 		if *storageNodes < 1 || *roundTrip < 0 {
 			return options, usageErrorf("--storage-nodes is %d and --rtt is %s, expected at least 1 and 0s", *storageNodes, *roundTrip)
 		}

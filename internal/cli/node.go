@@ -33,6 +33,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&config.ConfigDirectory, "config", "", "directory that 'mobula init' wrote")
 	flags.StringVar(&config.Name, "name", "", "the node's unique and permanent name")
 	flags.StringVar(&config.Site, "site", "", "the node's site")
+	flags.StringVar(&config.Rack, "rack", "", "the node's rack, by a name that is unique in the cluster")
 	roleNames := flags.StringSlice("roles", nil, "any of gateway, metadata, storage and scheduler")
 	flags.StringVar(&config.ListenAddress, "listen", "", "HOST:PORT for connections from other nodes")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "HOST:PORT that other nodes dial (default: the configured address, or --listen)")

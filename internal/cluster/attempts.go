@@ -64,7 +64,7 @@ func isRequestedChange(command *clusterpb.Command) bool {
 	case *clusterpb.Command_CreateBucket, *clusterpb.Command_FinishBucketDeletion, *clusterpb.Command_SetCopiesPerSite,
 		*clusterpb.Command_SetVersioning, *clusterpb.Command_SetLifecycle, *clusterpb.Command_CreateUser, *clusterpb.Command_DeleteUser,
 		*clusterpb.Command_AddAccessKey, *clusterpb.Command_RevokeAccessKey, *clusterpb.Command_ChangeAccess, *clusterpb.Command_SetNodeCordon,
-		*clusterpb.Command_ResumeKeys, *clusterpb.Command_SetSetting:
+		*clusterpb.Command_ResumeKeys, *clusterpb.Command_SetSetting, *clusterpb.Command_SetMaintenance:
 	case *clusterpb.Command_SetNodeState:
 		// A removal drains the node first, and is final.
 		if command.GetSetNodeState().GetState() == clusterpb.NodeState_NODE_STATE_REMOVED {

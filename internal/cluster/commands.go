@@ -34,6 +34,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return setNodeState(m, rpc.NodeID(operation.SetNodeState.Id), operation.SetNodeState.State, operation.SetNodeState.RemovedUnixMs)
 	case *clusterpb.Command_SetNodeCordon:
 		return setNodeCordon(m, operation.SetNodeCordon)
+	case *clusterpb.Command_SetMaintenance:
+		return setMaintenance(m, operation.SetMaintenance)
 	case *clusterpb.Command_SetReplicas:
 		return setReplicas(m, operation.SetReplicas)
 	case *clusterpb.Command_SetDataSites:
@@ -115,9 +117,19 @@ func registerNode(m *Map, request *clusterpb.Node) ([]*clusterpb.Row, error) {
 	case !request.HasRole(clusterpb.Role_ROLE_METADATA) && m.hasReplica(id):
 		return nil, rpc.Errorf(rpc.Conflict, "node %q holds Raft replicas and must keep the metadata role", request.Name)
 	}
+	if err := m.checkRack(request); err != nil {
+		return nil, err
+	}
 	node := proto.CloneOf(request)
-	node.Id, node.State, node.Cordoned = uint32(id), existing.GetState(), existing.GetCordoned()
+	node.Id = uint32(id)
+	copyOperatorFields(node, existing)
 	return []*clusterpb.Row{newNodeRow(node)}, nil
+}
+
+// copyOperatorFields copies the fields that a node does not choose for itself. source may be nil.
+func copyOperatorFields(destination, source *clusterpb.Node) {
+	destination.State, destination.Cordoned = source.GetState(), source.GetCordoned()
+	destination.MaintenanceUntilUnixMs = source.GetMaintenanceUntilUnixMs()
 }
 
 func (m *Map) hasReplica(id rpc.NodeID) bool {

@@ -58,18 +58,33 @@ func buildCopysets(siteNames []string, storageNodes []*clusterpb.Node) *copysets
 	}
 	c.partners = make([][]int32, len(c.nodes))
 	c.smallRotation, c.largeRotation = newRotation(len(c.nodes)), newRotation(len(c.nodes))
-	for siteIndex, site := range c.sites {
-		candidates := c.sites[(siteIndex+1)%len(c.sites)].nodes
-		for _, node := range site.nodes {
-			for _, partner := range selectPartners(ids, node, candidates) {
-				if !slices.Contains(c.partners[node], partner) {
-					c.partners[node] = append(c.partners[node], partner)
-					c.partners[partner] = append(c.partners[partner], node)
-				}
+	switch len(c.sites) {
+	case 1:
+		c.addPartners(ids, c.sites[0].nodes, c.sites[0].nodes)
+	case 2:
+		racks := [2][]rackArc{c.arrangeRacks(c.sites[0]), c.arrangeRacks(c.sites[1])}
+		// With the second circle turned by half a rack, equal racks overlap two of the other site each.
+		for index := range racks[1] {
+			racks[1][index].center += 0.5 / float64(max(len(racks[0]), len(racks[1])))
+		}
+		for site := range racks {
+			for _, rack := range racks[site] {
+				c.addPartners(ids, rack.nodes, listPartnerCandidates(rack, racks[1-site]))
 			}
 		}
 	}
 	return c
+}
+
+func (c *copysets) addPartners(ids []uint32, nodes, candidates []int32) {
+	for _, node := range nodes {
+		for _, partner := range selectPartners(ids, node, candidates) {
+			if !slices.Contains(c.partners[node], partner) {
+				c.partners[node] = append(c.partners[node], partner)
+				c.partners[partner] = append(c.partners[partner], node)
+			}
+		}
+	}
 }
 
 // selectPartners returns the partnerCount candidates with the lowest scores.

@@ -25,6 +25,8 @@ type MemberConfig struct {
 	// Address is the HOST:PORT that other nodes dial.
 	Address string
 	Roles   []clusterpb.Role
+	// Rack is optional.
+	Rack string
 	// The resources available to tasks. All are zero if the node runs none.
 	TaskMillicores, TaskMemoryBytes, TaskDiskBytes uint64
 	// Version names the node's build in its row.
@@ -109,6 +111,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 	peer := config.Transport.Self()
 	self := &clusterpb.Node{
 		Id: uint32(peer.ID), Name: peer.Name, Site: peer.Site, Address: config.Address, Version: config.Version,
+		Rack:           config.Rack,
 		Roles:          slices.Compact(slices.Sorted(slices.Values(config.Roles))),
 		TaskMillicores: config.TaskMillicores, TaskMemoryBytes: config.TaskMemoryBytes, TaskDiskBytes: config.TaskDiskBytes,
 	}

@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"math"
-	"net"
 	"slices"
 	"sync"
 
@@ -36,6 +35,8 @@ type PlacementRequest struct {
 	Chosen, Exclude []rpc.NodeID
 	// Site, if set, limits the result to one node of that site, whatever other copies are missing.
 	Site string
+	// RequiresOwnRack selects no node in the rack of a Chosen one.
+	RequiresOwnRack bool
 }
 
 // placement is an immutable snapshot of one writer's inputs to placement decisions.
@@ -51,9 +52,10 @@ type placement struct {
 
 // target is the state of the node with the same index in copysets.nodes.
 type target struct {
-	id        rpc.NodeID
-	live      bool
-	freeBytes int64
+	id              rpc.NodeID
+	live            bool
+	isInMaintenance bool
+	freeBytes       int64
 	// extraCopyBytes is the part of freeBytes that extra copies may take.
 	extraCopyBytes int64
 	// weight is 1 for the average node of a site.
@@ -88,6 +90,7 @@ func (p *placement) buildTargets() []target {
 		taskCount := float64(state.status.GetRunningTaskCount()) + float64(state.status.GetQueuedTaskCount())
 		load := min(1, taskCount/(saturatedTasksPerCore*max(1, float64(node.TaskMillicores)/1000)))
 		targets[index] = target{id: rpc.NodeID(node.Id), live: state.isStoreLive(), freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
+		targets[index].isInMaintenance = node.IsInMaintenance()
 		targets[index].extraCopyBytes = ComputeExtraCopySpace(state.status)
 	}
 	for siteIndex, site := range p.getCopysets().sites {
@@ -132,17 +135,18 @@ func (p *placement) getFirstSite() int {
 
 // chooser holds the state of one placement decision.
 type chooser struct {
-	request   PlacementRequest
-	sets      *copysets
-	targets   []target
-	rotation  *rotation
-	isSuspect func(rpc.NodeID) bool
-	added     []rpc.NodeID
+	request    PlacementRequest
+	clusterMap *Map
+	sets       *copysets
+	targets    []target
+	rotation   *rotation
+	isSuspect  func(rpc.NodeID) bool
+	added      []rpc.NodeID
 }
 
 // chooseNodes does no I/O, and changes only the rotation.
 func (p *placement) chooseNodes(request PlacementRequest, isSuspect func(rpc.NodeID) bool) ([]rpc.NodeID, error) {
-	c := chooser{request: request, sets: p.getCopysets(), targets: p.getTargets(), isSuspect: isSuspect}
+	c := chooser{request: request, clusterMap: p.clusterMap, sets: p.getCopysets(), targets: p.getTargets(), isSuspect: isSuspect}
 	sites, copiesPerSite := c.sets.sites, request.CopiesPerSite
 	// anchors holds, for each site, a node with a copy whose partners are preferred for the next site.
 	counts, anchors := [2]int{}, [2]int32{-1, -1}
@@ -186,47 +190,44 @@ func (p *placement) chooseNodes(request PlacementRequest, isSuspect func(rpc.Nod
 	return c.added, nil
 }
 
-// selectNode widens the choice from preferred to the site, then to the machines that
-// already have a copy, and then to suspect nodes. It returns -1 if none is eligible.
+// selectNode widens the choice from preferred to the site, then to the racks and the machines that already have a
+// copy, and then to nodes that are suspect or in maintenance. It returns -1 if none is eligible.
 func (c *chooser) selectNode(preferred, siteNodes []int32, siteHasCopy bool) int32 {
-	isTrusted := func(index int32) bool { return c.isEligible(index) && !c.isSuspect(c.targets[index].id) }
-	findNode := func(accepts func(int32) bool) int32 {
+	separation := SameMachine
+	if siteHasCopy {
+		separation = Separate
+	}
+	accepts := func(index int32) bool {
+		isTrusted := c.isEligible(index) && !c.targets[index].isInMaintenance && !c.isSuspect(c.targets[index].id)
+		return isTrusted && (separation == SameMachine || c.findLeastSeparation(index) >= separation)
+	}
+	for ; separation >= SameMachine; separation-- {
 		if index := c.rotation.findNext(preferred, accepts); index >= 0 {
 			return index
 		}
-		return c.rotation.findNext(siteNodes, accepts)
+		if index := c.rotation.findNext(siteNodes, accepts); index >= 0 {
+			return index
+		}
 	}
-	index := int32(-1)
-	if siteHasCopy {
-		index = findNode(func(index int32) bool { return isTrusted(index) && !c.hasCopyOnMachine(c.sets.nodes[index]) })
-	}
-	if index < 0 {
-		index = findNode(isTrusted)
-	}
-	if index < 0 {
-		index = c.rotation.findNext(siteNodes, c.isEligible)
-	}
-	return index
+	return c.rotation.findNext(siteNodes, c.isEligible)
 }
 
-func (c *chooser) hasCopyOnMachine(node *clusterpb.Node) bool {
-	isOnMachine := func(id rpc.NodeID) bool {
-		index, isActive := c.sets.index[id]
-		return isActive && IsSameMachine(node, c.sets.nodes[index])
-	}
-	return slices.ContainsFunc(c.request.Chosen, isOnMachine) || slices.ContainsFunc(c.added, isOnMachine)
-}
-
-// IsSameMachine reports whether two nodes have the same site and the same host in their addresses.
-func IsSameMachine(first, second *clusterpb.Node) bool {
-	firstHost, _, _ := net.SplitHostPort(first.GetAddress()) // An invalid address has no host.
-	secondHost, _, _ := net.SplitHostPort(second.GetAddress())
-	return firstHost != "" && firstHost == secondHost && first.GetSite() == second.GetSite()
+func (c *chooser) findLeastSeparation(index int32) Separation {
+	node := c.sets.nodes[index]
+	return min(c.clusterMap.FindLeastSeparation(node, c.request.Chosen), c.clusterMap.FindLeastSeparation(node, c.added))
 }
 
 func (c *chooser) isEligible(index int32) bool {
 	node := &c.targets[index]
-	return node.live && c.hasSpace(node) && !slices.Contains(c.request.Exclude, node.id) &&
+	// Only a write that would otherwise fail uses a node in maintenance. A repair waits.
+	if !node.live || !c.hasSpace(node) || node.isInMaintenance && c.request.Site != "" {
+		return false
+	}
+	sharesRack := func(id rpc.NodeID) bool { return c.sets.nodes[index].SharesRack(c.clusterMap.GetNode(id)) }
+	if c.request.RequiresOwnRack && slices.ContainsFunc(c.request.Chosen, sharesRack) {
+		return false
+	}
+	return !slices.Contains(c.request.Exclude, node.id) &&
 		!slices.Contains(c.request.Chosen, node.id) && !slices.Contains(c.added, node.id)
 }
 

@@ -27,7 +27,7 @@ func TestCopiesOfOneSiteAreOnSeparateMachinesIfPossible(t *testing.T) {
 			require.NoError(t, err)
 			require.Len(t, ids, 4)
 			for site := range 2 {
-				require.Equal(t, machineCount == 1, IsSameMachine(clusterMap.GetNode(ids[site]), clusterMap.GetNode(ids[site+2])))
+				require.Equal(t, machineCount == 1, GetSeparation(clusterMap.GetNode(ids[site]), clusterMap.GetNode(ids[site+2])) == SameMachine)
 			}
 		}
 	}

@@ -39,7 +39,7 @@ func (m *Member) isRowCurrent() bool {
 		return false
 	}
 	row := proto.CloneOf(clusterMap.GetNode(m.id))
-	row.State, row.Cordoned = m.self.State, m.self.Cordoned
+	copyOperatorFields(row, m.self)
 	return proto.Equal(row, m.getOwnRow())
 }
 

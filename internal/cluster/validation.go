@@ -60,6 +60,9 @@ func validateNode(node *clusterpb.Node, settings *clusterpb.Settings) error {
 	if err := validateIdentity(node, settings); err != nil {
 		return err
 	}
+	if err := validateName("rack", node.Rack); err != nil && node.Rack != "" {
+		return err
+	}
 	host, port, _ := net.SplitHostPort(node.Address)
 	portNumber, err := strconv.ParseUint(port, 10, 16)
 	if err != nil || portNumber == 0 || host == "" || net.ParseIP(host).IsUnspecified() {

@@ -30,7 +30,9 @@ type Options struct {
 	Binary string
 	// StorageNodes is the number in each data site. Raising it adds nodes.
 	StorageNodes int
-	RoundTrip    *time.Duration
+	// RackCount spreads each site's storage nodes over that many racks. A running node keeps its rack until it restarts.
+	RackCount int
+	RoundTrip *time.Duration
 	// ShardCount applies to a new cluster.
 	ShardCount int
 	// TLS makes the gateways of a new cluster serve HTTPS.
@@ -84,6 +86,8 @@ func Up(ctx context.Context, options Options) (*Cluster, error) {
 	}
 	c.layout.addNodes(East, "storage", options.StorageNodes)
 	c.layout.addNodes(West, "storage", options.StorageNodes)
+	c.layout.RackCount = cmp.Or(options.RackCount, c.layout.RackCount)
+	c.layout.assignRacks()
 	if options.RoundTrip != nil {
 		c.layout.RoundTrip = *options.RoundTrip
 	}
@@ -189,6 +193,9 @@ func (c *Cluster) buildNodeArguments(node Node) []string {
 		"node", "--config", c.getConfigDirectory(), "--name", node.Name, "--site", node.Site,
 		"--roles", strings.Join(node.Roles, ","), "--listen", node.Address, "--data-dir", c.GetDataDirectory(node.Name),
 		"--pprof-listen", node.ProfileAddress, "--metrics-listen", node.MetricsAddress,
+	}
+	if node.Rack != "" {
+		arguments = append(arguments, "--rack", node.Rack)
 	}
 	// A node refuses a flag that is given twice, so the user's value replaces the default.
 	for _, pair := range [][2]string{{"--proxy", c.layout.Proxies[node.Site]}, {"--replica-rebuild-delay", "30s"}} {

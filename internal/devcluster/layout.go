@@ -56,6 +56,7 @@ var sites = []string{East, West, Witness}
 type Node struct {
 	Name        string   `json:"name"`
 	Site        string   `json:"site"`
+	Rack        string   `json:"rack,omitempty"`
 	Roles       []string `json:"roles"`
 	Address     string   `json:"address"`
 	HTTPAddress string   `json:"http_address,omitempty"`
@@ -79,6 +80,7 @@ type layout struct {
 	LinkControl   string            `json:"link_control"`
 	NodeArguments []string          `json:"node_arguments"`
 	Nodes         []Node            `json:"nodes"`
+	RackCount     int               `json:"rack_count,omitempty"`
 }
 
 func newLayout() (*layout, error) {
@@ -119,6 +121,17 @@ func (l *layout) addNodes(site, role string, count int) {
 				Name: name, Site: site, Roles: []string{role},
 				Address: l.allocateAddress(), ProfileAddress: l.allocateAddress(), MetricsAddress: l.allocateAddress(),
 			})
+		}
+	}
+}
+
+// assignRacks gives the storage nodes of each site to its racks in turn.
+func (l *layout) assignRacks() {
+	nodeCounts := map[string]int{}
+	for index, node := range l.Nodes {
+		if node.HasRole("storage") && l.RackCount > 0 {
+			l.Nodes[index].Rack = fmt.Sprintf("%s-rack-%d", node.Site, 1+nodeCounts[node.Site]%l.RackCount)
+			nodeCounts[node.Site]++
 		}
 	}
 }

@@ -31,14 +31,25 @@ const (
 	maxConcurrentEvacuations = 8
 )
 
-// formatPolicy returns a string that changes with the number of copies that any blob needs in any site.
+// formatPolicy returns a string that changes with the number of copies that any blob needs in any site, and with the
+// racks that a site's second copies can use.
 // A bucket's number can fall and rise again between two calls, which only the placement epoch shows.
-func formatPolicy(clusterMap *cluster.Map) string {
+func formatPolicy(clusterMap *cluster.Map, t topology) string {
 	var policy strings.Builder
 	fmt.Fprint(&policy, clusterMap.GetDataSites(), clusterMap.IsRemovalTemporary())
+	hasSecondCopies := clusterMap.HasLoneSite()
 	for _, bucket := range clusterMap.ListBuckets() {
 		if bucket.CopiesPerSite > 1 {
+			hasSecondCopies = true
 			fmt.Fprint(&policy, " ", bucket.Id, ":", clusterMap.GetPlacementEpoch())
+		}
+	}
+	if !hasSecondCopies {
+		return policy.String()
+	}
+	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
+		if node.Rack != "" {
+			fmt.Fprint(&policy, " ", node.Id, ":", node.Rack, ":", len(t.targetRacks[node.Site]) > 1)
 		}
 	}
 	return policy.String()
@@ -52,7 +63,7 @@ func (w *shardWorker) observeCluster(context.Context) error {
 	w.detector.delay = w.getRepairDelay()
 	w.detector.markLostNodes(t, time.Now())
 	w.topology.Store(&t)
-	if policy := formatPolicy(clusterMap); policy != w.policy {
+	if policy := formatPolicy(clusterMap, t); policy != w.policy {
 		w.audit.stop()
 		w.audit = &scan{}
 		// Without a change, one audit finishes what an earlier leader may have left.

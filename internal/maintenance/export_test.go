@@ -3,6 +3,7 @@ package maintenance
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 )
 
@@ -29,4 +30,4 @@ func RaiseSavedMarks(directory string, addition uint64) error {
 }
 
 // FormatPolicy returns the text whose change starts an audit.
-var FormatPolicy = formatPolicy
+func FormatPolicy(clusterMap *cluster.Map) string { return formatPolicy(clusterMap, topology{}) }

@@ -117,6 +117,7 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 		}
 	}
 	clusterMap := c.Objects.Member.GetMap()
+	t := readTopology(c.Objects.Member, clusterMap)
 	for _, record := range page {
 		var problems []*api.FsckProblem
 		copies, siteCounts, intactCount := record.Blob.GetCopies(), map[string]int{}, 0
@@ -133,6 +134,13 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 			}
 			if !clusterMap.RetainsCopies(rpc.NodeID(stored.Node)) {
 				problems = append(problems, &api.FsckProblem{Kind: kind, Site: node.GetSite(), Node: node.GetName()})
+			}
+		}
+		for index, stored := range copies {
+			if holder := t.getHolder(stored); !holder.leaving && t.sharesRackNeedlessly(stored, copies[:index]) {
+				problems = append(problems, &api.FsckProblem{
+					Kind: api.ProblemColocated, Site: holder.site, Node: clusterMap.GetNode(rpc.NodeID(stored.Node)).GetName(),
+				})
 			}
 		}
 		if record.Blob.IsInline() {

@@ -77,6 +77,7 @@ func (s *Service) addCopyInSite(
 	nodes, err := member.ChooseNodes(cluster.PlacementRequest{
 		Size: stored.Size, CopiesPerSite: copiesPerSite, IsExtraCopy: isExtraCopy,
 		Chosen: listNodes(next.kept), Exclude: listNodes(stored.Copies), Site: next.addSite,
+		RequiresOwnRack: next.remove != nil && !t.getHolder(next.remove).leaving,
 	})
 	if err != nil {
 		return nil, err

@@ -23,6 +23,17 @@ func (t topology) isDataSite(site string) bool { return slices.Contains(t.dataSi
 
 func (t topology) getHolder(stored *blobpb.Copy) nodeState { return t.nodes[rpc.NodeID(stored.Node)] }
 
+// sharesRackNeedlessly reports whether stored is in the rack of one of kept, although its site has another rack.
+// A copy in maintenance stays where it is.
+func (t topology) sharesRackNeedlessly(stored *blobpb.Copy, kept []*blobpb.Copy) bool {
+	holder := t.getHolder(stored)
+	if holder.rack == "" || holder.isInMaintenance {
+		return false
+	}
+	return slices.ContainsFunc(kept, func(other *blobpb.Copy) bool { return t.getHolder(other).rack == holder.rack }) &&
+		slices.ContainsFunc(t.targetRacks[holder.site], func(rack string) bool { return rack != holder.rack })
+}
+
 // planStep returns the next step toward the placement that t and copiesPerSite ask for. It fills every deficit
 // before it removes a surplus, and keeps the copies on live nodes. It adds no copy in skippedSites. The copies on a
 // removed site's active nodes are neither counted nor removed, so that the site has them when it returns.
@@ -36,6 +47,8 @@ func planStep(t topology, copiesPerSite int, copies []*blobpb.Copy, skippedSites
 		for _, stored := range copies {
 			switch holder := t.getHolder(stored); {
 			case holder.live != live, holder.retainsCopies:
+			case !holder.leaving && t.sharesRackNeedlessly(stored, kept):
+				surplus = append(surplus, stored)
 			case !holder.leaving && t.isDataSite(holder.site) && keptCounts[holder.site] < copiesPerSite:
 				kept = append(kept, stored)
 				keptCounts[holder.site]++

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
-	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -76,8 +75,10 @@ func (w *storageWorker) listSiteSpace() (site []nodeSpace) {
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
 		id := rpc.NodeID(node.Id)
 		status := member.GetNodeStatus(id)
-		if node.Site == ownSite && node.State == clusterpb.NodeState_NODE_STATE_ACTIVE && member.IsStoreLive(id) &&
-			status.GetCapacityBytes() > 0 && !status.Reconciling && status.PendingRepairCount == 0 {
+		if node.Site != ownSite || node.State != clusterpb.NodeState_NODE_STATE_ACTIVE || node.IsInMaintenance() {
+			continue
+		}
+		if member.IsStoreLive(id) && status.GetCapacityBytes() > 0 && !status.Reconciling && status.PendingRepairCount == 0 {
 			space := nodeSpace{id, float64(status.StoredBytes), float64(status.CapacityBytes)}
 			if id == w.self {
 				space.storedBytes = float64(w.store.GetStoredBytes())
@@ -150,11 +151,10 @@ func (w *storageWorker) chooseReceiver(receivers []rpc.NodeID, copies []*blobpb.
 		isPartner := func(holder rpc.NodeID) bool {
 			return holder != w.self && w.objects.Member.ArePartners(holder, receiver)
 		}
-		sharesMachine := func(holder rpc.NodeID) bool {
-			machine := clusterMap.GetNode(receiver)
-			return cluster.IsSameMachine(machine, clusterMap.GetNode(holder)) && !cluster.IsSameMachine(machine, clusterMap.GetNode(w.self))
-		}
-		if !slices.Contains(holders, receiver) && !slices.ContainsFunc(holders, sharesMachine) && slices.ContainsFunc(holders, isPartner) {
+		others := slices.DeleteFunc(slices.Clone(holders), func(holder rpc.NodeID) bool { return holder == w.self })
+		keepsSeparation := clusterMap.FindLeastSeparation(clusterMap.GetNode(receiver), others) >=
+			clusterMap.FindLeastSeparation(clusterMap.GetNode(w.self), others)
+		if !slices.Contains(holders, receiver) && keepsSeparation && slices.ContainsFunc(holders, isPartner) {
 			return receiver, true
 		}
 	}

@@ -20,7 +20,7 @@ func HasCopiesInSite(ctx context.Context, objects *object.Service, shardID uint3
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	checker := &Checker{Objects: objects, Report: func(problem *api.FsckProblem) error {
-		if problem.Site == site || problem.Kind == api.ProblemUnderreplicated {
+		if problem.Site == site && problem.Kind != api.ProblemColocated || problem.Kind == api.ProblemUnderreplicated {
 			return errCopyMissing
 		}
 		return nil

@@ -1,6 +1,7 @@
 package maintenance
 
 import (
+	"slices"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -18,8 +19,10 @@ const (
 
 // nodeState is what planning knows of a storage node.
 type nodeState struct {
-	site string
-	live bool
+	site, rack string
+	live       bool
+	// A node that isInMaintenance is never lost, and is no part of an outage.
+	isInMaintenance bool
 	// leaving is set if the node's copies must be made again elsewhere.
 	leaving bool
 	// retainsCopies is cluster.Map.RetainsCopies.
@@ -33,18 +36,25 @@ type topology struct {
 	nodes     map[rpc.NodeID]nodeState
 	// maxExtraCopyBytes is the size of the largest extra copy that any node can take.
 	maxExtraCopyBytes int64
+	// targetRacks holds each site's racks that have a node which takes copies, sorted.
+	targetRacks map[string][]string
 }
 
 // readTopology marks the nodes as leaving that the map excludes. It marks none as lost.
 func readTopology(member *cluster.Member, clusterMap *cluster.Map) topology {
 	t := topology{dataSites: clusterMap.GetDataSites(), nodes: map[rpc.NodeID]nodeState{}}
+	t.targetRacks = map[string][]string{}
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
 		if id := rpc.NodeID(node.Id); node.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			t.nodes[id] = nodeState{
 				site: node.Site, live: member.IsStoreLive(id), downDuration: member.GetStoreDownDuration(id),
 				leaving: node.State != clusterpb.NodeState_NODE_STATE_ACTIVE, retainsCopies: clusterMap.RetainsCopies(id),
+				rack: node.Rack, isInMaintenance: node.IsInMaintenance(),
 			}
-			if clusterMap.AcceptsCopies(id) && t.nodes[id].live {
+			if clusterMap.AcceptsCopies(id) && t.nodes[id].live && !node.IsInMaintenance() {
+				if position, isListed := slices.BinarySearch(t.targetRacks[node.Site], node.Rack); !isListed {
+					t.targetRacks[node.Site] = slices.Insert(t.targetRacks[node.Site], position, node.Rack)
+				}
 				t.maxExtraCopyBytes = max(t.maxExtraCopyBytes, cluster.ComputeExtraCopySpace(member.GetNodeStatus(id)))
 			}
 		}
@@ -66,7 +76,7 @@ func (d *lossDetector) markLostNodes(t topology, now time.Time) {
 	for _, node := range t.nodes {
 		if !node.leaving && !node.retainsCopies {
 			nodeCounts[node.site]++
-			if !node.live {
+			if !node.live && !node.isInMaintenance {
 				downCounts[node.site]++
 			}
 		}
@@ -83,7 +93,7 @@ func (d *lossDetector) markLostNodes(t topology, now time.Time) {
 		}
 	}
 	for id, node := range t.nodes {
-		if node.live || node.retainsCopies {
+		if node.live || node.retainsCopies || node.isInMaintenance {
 			continue
 		}
 		if min(node.downDuration, now.Sub(d.outageTimes[node.site])) >= d.delay ||

@@ -28,10 +28,10 @@ const DefaultHTTPListenAddress = "127.0.0.1:9000"
 // Config configures one node.
 type Config struct {
 	// ConfigDirectory holds the files that WriteClusterFiles wrote.
-	ConfigDirectory string
-	Name, Site      string
-	Roles           []clusterpb.Role
-	DataDirectory   string
+	ConfigDirectory  string
+	Name, Site, Rack string
+	Roles            []clusterpb.Role
+	DataDirectory    string
 
 	// ListenAddress is the address of the RPC listener.
 	ListenAddress string

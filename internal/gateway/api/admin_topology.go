@@ -30,3 +30,11 @@ func (h *handler) withChange(change func(*topology.Administrator, context.Contex
 func (h *handler) setBucketSettings(c *call, settings *api.BucketSettings) (*api.BucketSettings, error) {
 	return settings, h.administrator.SetBucket(c.Context(), c.PathValue("name"), settings)
 }
+
+func (h *handler) checkStop(c *call, selection *api.NodeSelection) (*api.StopCheck, error) {
+	return h.administrator.CheckStop(c.Context(), selection)
+}
+
+func (h *handler) setMaintenance(c *call, request *api.MaintenanceRequest) (*api.StopCheck, error) {
+	return h.administrator.SetMaintenance(c.Context(), request)
+}

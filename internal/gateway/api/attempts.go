@@ -14,7 +14,7 @@ import (
 // one: a submission has a token, a job's or shell's ID is never reused, and a site's removal must work without a quorum.
 var mapPathPrefixes = []string{
 	"admin/users", "admin/groups", "admin/quotas", "admin/nodes/", "admin/buckets/", "keys", "grants",
-	"admin/settings/", "images/shares",
+	"admin/settings/", "admin/maintenance", "images/shares",
 }
 
 func (r *route) changesMap() bool {

@@ -62,7 +62,7 @@ func StartController(objects *object.Service, isLeader func() bool, rebuildDelay
 		member: objects.Member, objects: objects, isLeader: isLeader, logger: logger, cancel: cancel,
 		rebuildDelay: cmp.Or(rebuildDelay, DefaultRebuildDelay), lastOutage: time.Now(), health: map[rpc.NodeID]healthPeriod{},
 	}
-	for _, step := range []func(context.Context) error{c.reconcileReplicas, c.reconcilePlacement} {
+	for _, step := range []func(context.Context) error{c.reconcileReplicas, c.reconcilePlacement, c.expireMaintenance} {
 		c.goroutines.Go(func() {
 			for wait.Sleep(ctx, stepInterval) == nil {
 				if err := step(ctx); err != nil && ctx.Err() == nil {

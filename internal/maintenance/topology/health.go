@@ -70,6 +70,8 @@ func evaluateHealth(status *api.ClusterStatus, storageShortages ...string) {
 		case node.State == api.StateRemoved && node.PendingRepairCount > 0:
 			degraded.add("objects still lack the copies that were on removed nodes", node.Name)
 		case node.State == api.StateRemoved || !isSiteInUse[node.Site]:
+		case !node.Live && !node.MaintenanceUntil.IsZero():
+			degraded.add("nodes down for maintenance", node.Name)
 		case !node.Live:
 			degraded.add("nodes down", node.Name)
 		case node.SourcelessRepairCount > 0:

@@ -113,3 +113,42 @@ func TestPlanPromotionChoosesTheMostCurrentLog(t *testing.T) {
 	_, err = planPromotion([]Replica{newSurvivor(11, 1, EmptyLogIndex)})
 	require.ErrorContains(t, err, "no replica with data")
 }
+
+func TestVotersOfAGroupEndInSeparateRacksAndStayDuringMaintenance(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		l := newLayout(rapid.IntRange(2, 8).Draw(t, "nodes"), rapid.IntRange(1, 17).Draw(t, "groups"))
+		racks := map[string]map[string]bool{"east": {}, "west": {}, "witness": {}}
+		for index := range l.nodes {
+			node := &l.nodes[index]
+			node.rack = node.site + rapid.SampledFrom([]string{"a", "b", "c"}).Draw(t, "rack")
+			racks[node.site][node.rack] = true
+		}
+		for step := 0; ; step++ {
+			require.Less(t, step, 200)
+			previous := l.replicas
+			if l.replicas = planRebalance(l); slices.EqualFunc(previous, l.replicas, isSameSet) {
+				break
+			}
+		}
+		for _, replicas := range l.replicas {
+			for _, id := range replicas {
+				node := *l.getNode(id)
+				require.Equal(t, node.site != "witness" && len(racks[node.site]) == 1, l.sharesRack(node, replicas))
+			}
+		}
+		for index := range l.nodes {
+			l.nodes[index].isInMaintenance = l.nodes[index].rack == "easta"
+			l.nodes[index].healthy = !l.nodes[index].isInMaintenance
+		}
+		require.True(t, slices.EqualFunc(l.replicas, planReplicas(l), isSameSet))
+	})
+}
+
+func TestLostVoterIsReplacedInAnotherRack(t *testing.T) {
+	l := newLayout(4, 1)
+	for id, rack := range map[rpc.NodeID]string{11: "a", 12: "b", 13: "b", 14: "a"} {
+		l.getNode(id).rack = rack
+	}
+	l.getNode(11).healthy, l.getNode(11).leaving = false, true
+	require.ElementsMatch(t, []rpc.NodeID{12, 14, 21, 22, 31}, planReplicas(l)[0])
+}

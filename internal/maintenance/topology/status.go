@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -111,20 +112,23 @@ func (a *Administrator) describeNode(node *clusterpb.Node) api.NodeStatus {
 	id := rpc.NodeID(node.Id)
 	heartbeat := a.member.GetNodeStatus(id)
 	status := api.NodeStatus{
-		Name: node.Name, Site: node.Site, Address: node.Address, Version: node.Version,
+		Name: node.Name, Site: node.Site, Address: node.Address, Version: node.Version, Rack: node.Rack,
 		State: strings.ToLower(strings.TrimPrefix(node.State.String(), "NODE_STATE_")),
 		Live:  a.member.IsLive(id), DownSeconds: int64(a.member.GetDownDuration(id).Seconds()),
 		CapacityBytes: heartbeat.GetCapacityBytes(), FreeBytes: heartbeat.GetFreeBytes(), CopyCount: heartbeat.GetCopyCount(),
 		RunningTaskCount: heartbeat.GetRunningTaskCount(), QueuedTaskCount: heartbeat.GetQueuedTaskCount(),
 		PendingRepairCount: heartbeat.GetPendingRepairCount(), SourcelessRepairCount: heartbeat.GetSourcelessRepairCount(),
 	}
+	if node.IsInMaintenance() {
+		status.MaintenanceUntil = time.UnixMilli(node.MaintenanceUntilUnixMs).UTC()
+	}
 	if problem := heartbeat.GetStoreProblem(); problem != "" {
 		status.Problem, status.CapacityBytes, status.FreeBytes = problem, 0, 0
 	}
 	switch {
-	case node.Cordoned && node.TaskMillicores > 0 && status.Live && !heartbeat.GetTasksStopped():
+	case node.RefusesTasks() && node.TaskMillicores > 0 && status.Live && !heartbeat.GetTasksStopped():
 		status.TaskState = api.TasksFinishing
-	case node.Cordoned:
+	case node.Cordoned || node.IsInMaintenance() && node.TaskMillicores > 0:
 		status.TaskState = api.TasksCordoned
 	case heartbeat.GetLacksSandbox():
 		status.TaskState = api.TasksNoSandbox

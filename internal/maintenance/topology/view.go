@@ -92,7 +92,10 @@ func (v View) buildLayout(isLost func(rpc.NodeID) bool) *layout {
 	l := &layout{replicaSites: addSite(v.GetDataSites(), v.GetJoiningSite()), witnessSite: v.GetWitnessSite()}
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
 		id := rpc.NodeID(node.Id)
-		l.nodes = append(l.nodes, metadataNode{id: id, site: node.Site, healthy: v.isHealthy(id), leaving: !isActive(node) || isLost(id)})
+		l.nodes = append(l.nodes, metadataNode{
+			id: id, site: node.Site, rack: node.Rack, healthy: v.isHealthy(id), isInMaintenance: node.IsInMaintenance(),
+			leaving: !isActive(node) || isLost(id) && !node.IsInMaintenance(),
+		})
 	}
 	for _, group := range v.ListGroups() {
 		l.replicas = append(l.replicas, v.GetReplicas(group))
