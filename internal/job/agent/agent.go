@@ -65,6 +65,7 @@ type Agent struct {
 	// images is nil with a Simulator.
 	images *image.Cache
 	chunks chunkCache
+	copies copyCache
 	// runTask is produceResult, except in benchmarks of everything around it.
 	runTask func(*attempt, io.Writer) (*jobpb.Result, error)
 
@@ -130,6 +131,7 @@ func (a *Agent) Close() {
 	}
 	a.mutex.Unlock()
 	a.group.Wait()
+	a.copies.evict(time.Now())
 }
 
 // FillStatus sets the task counts of status.
@@ -263,6 +265,7 @@ func (a *Agent) runExpiry() {
 		now := time.Now()
 		a.sandboxes.closeIdle(func(idle idleSandbox) bool { return now.Sub(idle.since) > sandboxIdleTimeout })
 		a.assets.evict(now)
+		a.copies.evict(now.Add(-copyIdleTimeout))
 		a.expireShells(now)
 		a.mutex.Lock()
 		for _, j := range a.jobs {

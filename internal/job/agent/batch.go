@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
@@ -103,7 +102,7 @@ func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult,
 			return nil, true, 0
 		}
 		unused = unused[size:]
-		inputs = append(inputs, sandbox.BatchInput{Name: jobplan.GetFileName(pinned.Key), URL: jobplan.FormatURL(j.plan, pinned.BucketId, pinned.Key), Data: data})
+		inputs = append(inputs, newBatchInput(j.plan, &t.task, data))
 	}
 	if results, isDeclined, err = box.RunBatch(ctx, j.plan.Stages[0].Commands[0], inputs); err != nil {
 		box.Close()

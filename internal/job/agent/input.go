@@ -60,6 +60,13 @@ func (a *Agent) readSmallCopy(source *blobpb.Blob, buffer []byte) ([]byte, error
 
 // openPinned presents a pinned object as a task's file.
 func (e *execution) openPinned(pinned *metadatapb.PinnedObject) (sandbox.File, error) {
+	if e.needsSharedCopy(pinned) {
+		shared, err := e.agent.fetchSharedCopy(e.ctx, e.plan, pinned, pinned.Object.Blob.Size > blob.MaxSmallSize)
+		if err != nil {
+			return sandbox.File{}, err
+		}
+		return e.presentSharedCopy(shared, pinned), nil
+	}
 	file, err := e.openPinnedContent(pinned)
 	file.ModifiedUnixMs = pinned.Object.ModifiedUnixMs
 	return file, err
@@ -93,15 +100,28 @@ func (e *execution) openPinnedContent(pinned *metadatapb.PinnedObject) (sandbox.
 	}
 	e.cleanups = append(e.cleanups, func() { _ = file.Close() })
 	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
-		isUnread := func(offset, length int64) bool {
-			return pinned == e.attempt.task.Input && e.hasSkippedInput(offset, length)
-		}
-		if err := verifyFile(ctx, file, source.Size, commandEnded, e.attempt.job.shell.hasTerminal(), isUnread); err != nil {
+		if err := e.verifyPinnedFile(ctx, pinned, file, file.Path, commandEnded); err != nil {
 			return fmt.Errorf("%w: %w", errUnreadable, err)
 		}
 		return nil
 	})
 	return sandbox.File{Name: name, Path: file.Path}, nil
+}
+
+// verifiableFile is a stored or a temporary copy.
+type verifiableFile interface {
+	Verify(ctx context.Context, offset, length int64) error
+	VerifyUncached(ctx context.Context, offset, length int64) error
+}
+
+// verifyPinnedFile checks what the task may have read of file, which lies at path and is a copy of pinned.
+func (e *execution) verifyPinnedFile(
+	ctx context.Context, pinned *metadatapb.PinnedObject, file verifiableFile, path string, commandEnded <-chan struct{},
+) error {
+	isUnread := func(offset, length int64) bool {
+		return pinned == e.attempt.task.Input && e.hasSkippedInput(offset, length)
+	}
+	return verifyFile(ctx, file, path, pinned.Object.Blob.Size, commandEnded, e.attempt.job.shell.hasTerminal(), isUnread)
 }
 
 // hasSkippedInput reports whether the sandbox has observed that no byte of a range of the task's input was read.
@@ -116,10 +136,10 @@ func (e *execution) hasSkippedInput(offset, length int64) bool {
 // it leaves out the chunks of which the page cache has no trace, so that a terminal's user does not wait for them.
 // The second check also leaves out those for which isUnread holds.
 func verifyFile(
-	ctx context.Context, file *blob.File, size int64, commandEnded <-chan struct{}, skipsUnread bool,
+	ctx context.Context, file verifiableFile, path string, size int64, commandEnded <-chan struct{}, skipsUnread bool,
 	isUnread func(offset, length int64) bool,
 ) error {
-	handle, err := os.Open(file.Path)
+	handle, err := os.Open(path)
 	if err != nil {
 		return err
 	}

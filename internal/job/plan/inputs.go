@@ -6,9 +6,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"sync/atomic"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -49,26 +46,7 @@ func ListSidecarKeys(rules []*jobpb.SidecarRule, key string) (keys []string, unm
 	return keys, nil
 }
 
-// ScanInputs lists the tasks of stage 0, in no particular order. It scans all shards at once, and calls
-// visit concurrently. The tasks are valid only during the call. A task that cannot run has its failure set.
-func ScanInputs(
-	ctx context.Context, records *metadata.Client, plan *jobpb.Plan, visit func([]*jobpb.Task) error,
-) (hiddenCount int64, err error) {
-	var total atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range plan.SnapshotIndexes {
-		group.Go(func() error {
-			scan := NewInputScan(records, plan, shard)
-			_, err := scan.ScanPages(ctx, func(tasks []*jobpb.Task) (bool, error) { return true, visit(tasks) })
-			total.Add(scan.HiddenCount)
-			return err
-		})
-	}
-	err = group.Wait()
-	return total.Load(), err
-}
-
-// InputScan is one shard's part of ScanInputs. It holds no page between calls of ScanPages.
+// InputScan lists the tasks of one shard's inputs. It holds no page between calls of ScanPages.
 type InputScan struct {
 	records   *metadata.Client
 	plan      *jobpb.Plan

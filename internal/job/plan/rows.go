@@ -107,3 +107,12 @@ func FormatSidecarRule(rule *jobpb.SidecarRule) string {
 	}
 	return rule.OldSuffix + "=" + rule.NewSuffix
 }
+
+// ListMatchingSidecarKeys returns the keys that those of rules derive which apply to key.
+func ListMatchingSidecarKeys(rules []*jobpb.SidecarRule, key string) (keys []string) {
+	for index := range rules {
+		derived, _ := ListSidecarKeys(rules[index:index+1], key)
+		keys = append(keys, derived...)
+	}
+	return keys
+}

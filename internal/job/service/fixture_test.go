@@ -21,9 +21,9 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
-	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/service"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node"
@@ -202,7 +202,7 @@ func (f *fixture) isPinned(record *jobpb.Record) bool {
 	linearizable := proto.CloneOf(record.Plan)
 	clear(linearizable.SnapshotIndexes)
 	for _, plan := range []*jobpb.Plan{record.Plan, linearizable} {
-		if _, err := jobplan.ScanInputs(ctx, f.objects.Metadata, plan, func([]*jobpb.Task) error { return nil }); err != nil {
+		if _, err := table.ScanTasks(ctx, f.objects, plan, func([]*jobpb.Task) error { return nil }); err != nil {
 			require.ErrorIs(f, err, metadata.ErrNoSuchSnapshot)
 			return false
 		}

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -93,6 +94,9 @@ func SweepIntermediates(ctx context.Context, records *metadata.Client, now time.
 			continue
 		}
 		ended, err := listEndedJobs(ctx, records, bucketID, isSelected)
+		if err == nil && bucketID == jobplan.SharedBucket.Id && isSelected("") {
+			err = table.SweepKeys(ctx, records, now.Add(-AbandonTimeout))
+		}
 		for _, record := range ended {
 			hasOnlyStagedFiles := bucketID != jobplan.GetIntermediateBucket(record.Plan).Id
 			if err == nil && (hasOnlyStagedFiles || (record.IntermediatesDeleted || record.Removed) && !keepsMapOutputs(record, now)) {

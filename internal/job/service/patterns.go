@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -82,8 +83,11 @@ func (s *Service) expandPatterns(ctx context.Context, user *clusterpb.User, pars
 			patterns = append(patterns, source.Location)
 		}
 	}
-	if len(patterns) == 0 {
+	if !slices.ContainsFunc(parsed.inputs, func(source input) bool { return source.isPattern || source.selection != nil }) {
 		return nil
+	}
+	if len(patterns) > maxAlternativeCount {
+		return rpc.Errorf(rpc.Invalid, "%d cells have one of the characters * ? [ {, and the limit is %d", len(patterns), maxAlternativeCount)
 	}
 	selections := make([][]glob.Selection, len(patterns))
 	var alternativeCount atomic.Int64
@@ -115,10 +119,14 @@ func (s *Service) expandPatterns(ctx context.Context, user *clusterpb.User, pars
 	}
 	expanded := make([]input, 0, len(parsed.inputs)+int(alternativeCount.Load()))
 	for _, source := range parsed.inputs {
+		if source.selection != nil {
+			parsed.recordSelections(source.Location, len(expanded), []glob.Selection{*source.selection})
+		}
 		if !source.isPattern {
 			expanded = append(expanded, source)
 			continue
 		}
+		parsed.recordSelections(source.Location, len(expanded), selections[0])
 		for _, selection := range selections[0] {
 			expanded = append(expanded, newInput(source.Bucket, selection))
 		}

@@ -73,11 +73,7 @@ func truncateText(text string, size int) string {
 // listSidecars is the inverse of parseSidecars.
 func listSidecars(plan *jobpb.Plan) (sidecars []string) {
 	for _, rule := range plan.Sidecars {
-		if rule.OldSuffix == "" && !strings.Contains(rule.NewSuffix, "=") {
-			sidecars = append(sidecars, rule.NewSuffix)
-		} else {
-			sidecars = append(sidecars, rule.OldSuffix+"="+rule.NewSuffix)
-		}
+		sidecars = append(sidecars, jobplan.FormatSidecarRule(rule))
 	}
 	return sidecars
 }

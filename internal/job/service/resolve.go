@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -64,6 +65,8 @@ type resolvedSpec struct {
 	// arguments are the INPUT arguments as they were written.
 	arguments []string
 	assets    []asset
+	// table is nil without tasks and each.
+	table *table.Builder
 }
 
 // resolver maps locations to buckets and checks the user's permissions.
@@ -117,7 +120,7 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	if err := s.expandPatterns(ctx, user, parsed); err != nil {
 		return nil, err
 	}
-	resolved := &resolvedSpec{plan: plan, arguments: spec.Inputs, assets: parsed.assets}
+	resolved := &resolvedSpec{plan: plan, arguments: spec.Inputs, assets: parsed.assets, table: parsed.table}
 	resolver := &resolver{service: s, user: user, plan: plan, references: map[string]*metadatapb.BucketRef{}}
 	if err := resolver.resolveSnapshot(ctx, parsed, resolved); err != nil {
 		return nil, err
@@ -162,6 +165,10 @@ func (r *resolver) resolveSnapshot(ctx context.Context, parsed *parsedSpec, reso
 			return err
 		}
 	}
+	if parsed.table.HasSheet() {
+		resolved.adaptToSheet()
+		return nil
+	}
 	for _, rule := range r.plan.Sidecars {
 		snapshot.SidecarRules = append(snapshot.SidecarRules, &metadatapb.SuffixRule{OldSuffix: rule.OldSuffix, NewSuffix: rule.NewSuffix})
 	}
@@ -187,8 +194,7 @@ func (r *resolver) addSelector(ctx context.Context, snapshot *metadata.SnapshotR
 func (r *resolver) addNamedKey(ctx context.Context, snapshot *metadata.SnapshotRequest, source input, position uint32) error {
 	bucket, err := r.resolveReadable(ctx, source.Location)
 	snapshot.Keys = append(snapshot.Keys, &metadatapb.NamedKey{Bucket: bucket, Key: source.Key, Position: position})
-	sidecarKeys, _ := jobplan.ListSidecarKeys(r.plan.Sidecars, source.Key)
-	for _, key := range sidecarKeys {
+	for _, key := range jobplan.ListMatchingSidecarKeys(r.plan.Sidecars, source.Key) {
 		if err == nil {
 			_, err = r.resolveReadable(ctx, jobplan.Location{Bucket: source.Bucket, Key: key})
 		}

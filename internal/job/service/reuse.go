@@ -83,7 +83,7 @@ func (s *Service) authorizeReuse(ctx context.Context, user *clusterpb.User, id s
 	return err
 }
 
-// ReusableOutputs holds the results that a job may take over, by jobplan.GetMatchKey, each as an encoded jobpb.ReusedOutput.
+// ReusableOutputs holds the results that a job may take over, by jobplan.GetReuseKey, each as an encoded jobpb.ReusedOutput.
 type ReusableOutputs map[string][]byte
 
 // EstimateSize returns the bytes of memory that r occupies.
@@ -129,6 +129,8 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 		if result.FormatVersion < format.Version4 {
 			continue
 		}
+		key := jobplan.GetReuseKey(row.Task, result.Row)
+		result.Row = nil // The task has its own.
 		reused := &jobpb.ReusedOutput{Blob: row.Output.Blob, Result: result}
 		if !reused.Blob.IsInline() {
 			reused.OutputBucket, reused.OutputKey = shuffle.NewOutputSource(plan, row).GetBucket(), row.OutputKey
@@ -137,7 +139,7 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 			source := publish.GetFileLocation(plan, 0, row.Task, file)
 			reused.FileBucket, reused.FileKeys = source.Bucket, append(reused.FileKeys, source.Key)
 		}
-		if r[string(jobplan.GetMatchKey(0, row.Task))], err = reused.MarshalVT(); err != nil {
+		if r[key], err = reused.MarshalVT(); err != nil {
 			return err
 		}
 	}
@@ -146,7 +148,7 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 
 // Attach sets task.Reused if there is a result for the same versions.
 func (r ReusableOutputs) Attach(rowKey []byte, task *jobpb.Task) error {
-	encoded := r[string(jobplan.GetMatchKey(0, rowKey))]
+	encoded := r[jobplan.GetReuseKey(rowKey, task.Row)]
 	if encoded == nil || task.Failure != nil {
 		return nil
 	}

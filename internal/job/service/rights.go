@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -42,11 +43,7 @@ func (r *resolver) authorizeRead(ctx context.Context, bucket *clusterpb.Bucket, 
 		r.plan.ReadScopes = append(r.plan.ReadScopes, r.scopes[key])
 		return nil
 	}
-	length := 0
-	for length < min(len(prefix), len(scope.Prefix)) && prefix[length] == scope.Prefix[length] {
-		length++
-	}
-	scope.Prefix = slices.Clip(scope.Prefix[:length])
+	scope.Prefix = slices.Clip(scope.Prefix[:countCommonBytes(prefix, scope.Prefix)])
 	return nil
 }
 
@@ -107,11 +104,10 @@ func checkPinnedKeys(ctx context.Context, objects *object.Service, clusterMap *c
 			return err
 		}
 	}
-	_, err := jobplan.ScanInputs(ctx, objects.Metadata, plan, func(tasks []*jobpb.Task) error {
+	_, err := table.ScanTasks(ctx, objects, plan, func(tasks []*jobpb.Task) error {
 		for _, task := range tasks {
-			sidecarKeys, _ := jobplan.ListSidecarKeys(plan.Sidecars, task.Input.Key)
-			for _, key := range append(sidecarKeys, task.Input.Key) {
-				if err := checkKey(task.Input.BucketId, key); err != nil {
+			for _, pinned := range jobplan.ListObjects(task) {
+				if err := checkKey(pinned.BucketId, pinned.Key); err != nil {
 					return err
 				}
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/shell"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -43,6 +44,8 @@ type parsedSpec struct {
 	// inputs are in the written order. After expandPatterns, an input's index is its position.
 	inputs []input
 	assets []asset
+	// table is nil without tasks and each.
+	table *table.Builder
 	// output.bucket is empty for the default.
 	output jobplan.Location
 	// publish.bucket is empty if the job publishes nothing.
@@ -73,7 +76,8 @@ func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
 		return nil, err
 	}
 	for _, parse := range []func(*api.JobSpec) error{
-		parsed.parseControls, parsed.parseJoin, parsed.parseTable, parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput,
+		parsed.parseControls, parsed.parseJoin, parsed.parseTable, parsed.parseGroups,
+		parsed.parseInputs, parsed.parseSidecars, parsed.parseAssets, parsed.parseOutput,
 		parsed.parseEnvironment, parsed.parsePublish, parsed.parseSplit, parsed.parseReuse,
 	} {
 		if err := parse(spec); err != nil {
@@ -142,6 +146,9 @@ func listPhases(stages []*jobpb.Stage) []api.Phase {
 			if index == 0 && stage.ReadsFiles {
 				phase.Type = api.ReduceFiles
 			}
+			if index == 0 {
+				phase.GroupBy, phase.GroupByKey = stage.GroupVariable, stage.GroupKeyPattern
+			}
 			phases = append(phases, phase)
 		}
 	}
@@ -181,16 +188,10 @@ func parseObjectLocation(url string) (jobplan.Location, error) {
 }
 
 func (p *parsedSpec) parseInputs(spec *api.JobSpec) error {
-	p.inputs = make([]input, 0, len(spec.Inputs)+len(spec.LiteralInputs))
+	p.inputs = slices.Grow(p.inputs, len(spec.Inputs)+len(spec.LiteralInputs))
 	for _, url := range spec.Inputs {
-		source, err := parseLocation(url)
-		if err != nil {
+		if err := p.addInput(url); err != nil {
 			return err
-		}
-		if glob.IsPattern(source.Key) {
-			p.inputs = append(p.inputs, input{Location: source, isPattern: true})
-		} else {
-			p.inputs = append(p.inputs, newInput(source.Bucket, glob.Selection{Prefix: source.Key, Text: source.Key}))
 		}
 	}
 	for _, url := range spec.LiteralInputs {
@@ -206,6 +207,24 @@ func (p *parsedSpec) parseInputs(spec *api.JobSpec) error {
 	return p.checkInputCounts()
 }
 
+// addInput adds an INPUT argument, or a cell of a table.
+func (p *parsedSpec) addInput(url string) error {
+	source, err := parseLocation(url)
+	switch {
+	case err != nil:
+		return err
+	case p.table.HasSheet() && !strings.Contains(url[len(table.URLScheme):], "/"):
+		return rpc.Errorf(rpc.Invalid, "%.200q has no key; end the URL of a whole bucket with a slash", url)
+	case len(p.inputs) > maxNamedKeyCount+maxSelectorCount:
+		return p.checkInputCounts()
+	case glob.IsPattern(source.Key):
+		p.inputs = append(p.inputs, input{Location: source, isPattern: true})
+	default:
+		p.inputs = append(p.inputs, newInput(source.Bucket, glob.Selection{Prefix: source.Key, Text: source.Key}))
+	}
+	return nil
+}
+
 func newInput(bucket string, selection glob.Selection) input {
 	parsed := input{Location: jobplan.Location{Bucket: bucket, Key: selection.Prefix}}
 	if !selection.IsKey() {
@@ -217,12 +236,13 @@ func newInput(bucket string, selection glob.Selection) input {
 func (p *parsedSpec) checkInputCounts() error {
 	selectorCount := 0
 	for _, source := range p.inputs {
-		if source.isPattern || source.selection != nil {
+		// The special characters of a cell are often those of a stored key.
+		if source.isPattern && !p.table.HasSheet() || source.selection != nil {
 			selectorCount++
 		}
 	}
 	switch keyCount := len(p.inputs) - selectorCount; {
-	case len(p.inputs) == 0:
+	case len(p.inputs) == 0 && !p.table.HasSheet():
 		return rpc.Errorf(rpc.Invalid, "the job has no inputs")
 	case selectorCount > maxSelectorCount:
 		return rpc.Errorf(rpc.Invalid, "the job has %d prefixes and globs and the limit is %d", selectorCount, maxSelectorCount)

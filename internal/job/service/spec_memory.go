@@ -1,8 +1,11 @@
 package service
 
 import (
+	"strings"
+
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/glob"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 )
 
@@ -11,6 +14,7 @@ const (
 	memoryPerAlternativeByte = 6
 	memoryPerSidecarByte     = 2
 	memoryPerDerivedKey      = 150
+	memoryPerRow             = 50
 )
 
 // EstimateExpansionMemory returns the bytes that a submission needs for the keys that spec does not spell out:
@@ -26,6 +30,8 @@ func EstimateExpansionMemory(spec *api.JobSpec) (size int64) {
 	for _, url := range spec.LiteralInputs {
 		size += estimateSidecars(url)
 	}
+	cellKeyCount := min(strings.Count(spec.Tasks, table.URLScheme), maxNamedKeyCount) * (1 + sidecarCount)
+	size += int64(cellKeyCount*memoryPerDerivedKey + min(strings.Count(spec.Tasks, "\n"), table.MaxRowCount)*memoryPerRow)
 	patternCount := 0
 	for _, url := range spec.Inputs {
 		count := int64(1)

@@ -159,9 +159,12 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 	if job.HasEnded(record) {
 		status.EndedAt = time.UnixMilli(record.EndedUnixMs).UTC()
 	} else {
-		for _, stage := range plan.Stages[:progress.GetStage()] {
-			status.EndedReducerCount += int64(stage.ReducerCount)
+		for stage := uint32(1); stage < progress.GetStage(); stage++ {
+			status.EndedReducerCount += CountTasks(record, stage)
 		}
+	}
+	for _, count := range progress.GetGroupCounts() {
+		status.GroupCount += count
 	}
 	return status
 }

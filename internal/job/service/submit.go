@@ -11,6 +11,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -24,6 +25,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -62,7 +64,7 @@ func computeRequestDigest(request ...any) ([]byte, error) {
 }
 
 func getSubmitTimeout(spec *api.JobSpec) time.Duration {
-	keyCount := (len(spec.Inputs) + len(spec.LiteralInputs)) * (1 + len(spec.Sidecars))
+	keyCount := (len(spec.Inputs) + len(spec.LiteralInputs) + strings.Count(spec.Tasks, table.URLScheme)) * (1 + len(spec.Sidecars))
 	return min(job.RequestTimeout+time.Duration(keyCount)*timeoutPerNamedKey, AbandonTimeout/2)
 }
 
@@ -185,6 +187,11 @@ func getSubmissionResult(record *jobpb.Record, requestDigest []byte) (id string,
 func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	plan := resolved.plan
 	resolved.snapshot.ID = plan.Id + snapshotIDSeparator + rand.Text()[:12]
+	deleteTableKey, err := s.storeTable(ctx, resolved)
+	defer func() { go deleteTableKey() }()
+	if err != nil {
+		return err
+	}
 	snapshot, err := s.objects.Metadata.PinSnapshot(ctx, resolved.snapshot)
 	if errors.Is(err, metadata.ErrStaleBucket) {
 		_, refreshErr := s.objects.RefreshMap(ctx)
@@ -194,7 +201,7 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 		return err
 	}
 	plan.SnapshotId, plan.SnapshotIndexes = snapshot.ID, snapshot.Indexes
-	if index := slices.Index(snapshot.SelectorMatched, false); index >= 0 {
+	if index := slices.Index(snapshot.SelectorMatched, false); index >= 0 && !resolved.table.HasSheet() {
 		err = newNoMatchError(resolved.selectors[index])
 	} else if err = s.rejectOwnOutputs(ctx, resolved, snapshot); err == nil {
 		err = s.summarizeAssets(ctx, plan, resolved.assets)
@@ -202,6 +209,9 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	}
 	if err == nil {
 		err = s.checkPinnedImages(ctx, plan)
+	}
+	if err == nil && plan.Table != nil {
+		_, err = table.GetPinnedObject(ctx, s.objects.Metadata, plan)
 	}
 	if err != nil {
 		go s.releaseSnapshot(ctx, snapshot.ID)
@@ -298,35 +308,43 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan) (*api.DryRun, error) {
 	description := &api.DryRun{Missing: []string{}, Image: formatStoredImage(jobplan.GetImage(plan))}
 	var mutex sync.Mutex
-	hiddenCount, err := jobplan.ScanInputs(ctx, s.objects.Metadata, plan, func(tasks []*jobpb.Task) error {
+	isMissing := map[string]bool{}
+	hiddenCount, err := table.ScanTasks(ctx, s.objects, plan, func(tasks []*jobpb.Task) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, task := range tasks {
 			description.InputCount++
-			description.InputBytes += task.Input.Object.GetBlob().GetSize()
+			description.InputBytes += task.Input.GetObject().GetBlob().GetSize()
+			for index := 0; index < len(task.Sidecars) && jobplan.IsSheetRow(task); index++ {
+				description.InputBytes += task.Sidecars[index].Object.GetBlob().GetSize()
+			}
 			if task.Failure != nil {
-				description.Missing = append(description.Missing, listMissingObjects(plan, task)...)
+				for _, url := range listMissingObjects(plan, task) {
+					isMissing[url] = true
+				}
 			}
 		}
 		return nil
 	})
-	slices.Sort(description.Missing)
+	description.Missing = append(description.Missing, slices.Sorted(maps.Keys(isMissing))...)
 	description.HiddenCount = hiddenCount
 	return description, err
 }
 
 func listMissingObjects(plan *jobpb.Plan, task *jobpb.Task) (urls []string) {
-	inputURL := jobplan.FormatURL(plan, task.Input.BucketId, task.Input.Key)
-	if task.Input.Object == nil {
-		return []string{inputURL}
-	}
-	if _, unmatched := jobplan.ListSidecarKeys(plan.Sidecars, task.Input.Key); unmatched != nil {
-		return []string{inputURL + " (sidecar " + unmatched.OldSuffix + "=" + unmatched.NewSuffix + ")"}
-	}
-	for _, sidecar := range task.Sidecars {
-		if sidecar.Object == nil {
-			urls = append(urls, jobplan.FormatURL(plan, sidecar.BucketId, sidecar.Key))
+	if !jobplan.IsSheetRow(task) && task.Input.Object != nil {
+		if _, unmatched := jobplan.ListSidecarKeys(plan.Sidecars, task.Input.Key); unmatched != nil {
+			inputURL := jobplan.FormatURL(plan, task.Input.BucketId, task.Input.Key)
+			return []string{inputURL + " (sidecar " + unmatched.OldSuffix + "=" + unmatched.NewSuffix + ")"}
 		}
+	}
+	for _, pinned := range jobplan.ListObjects(task) {
+		if pinned.Object == nil {
+			urls = append(urls, jobplan.FormatURL(plan, pinned.BucketId, pinned.Key))
+		}
+	}
+	if len(urls) == 0 && task.Failure.GetCode() == string(api.InputNotFound) {
+		return []string{task.Failure.Message}
 	}
 	return urls
 }

@@ -145,6 +145,11 @@ func newTaskCountError(count int64) error {
 // HasSheet reports whether the rows come from a sheet, and not from a listing. b may be nil.
 func (b *Builder) HasSheet() bool { return b != nil && len(b.header.Columns) > 0 }
 
+// DescribeSheet returns what a status shows in place of the INPUT arguments.
+func (b *Builder) DescribeSheet() string {
+	return fmt.Sprintf("table of %d rows: %.200s", len(b.rowEnds), strings.Join(b.header.Columns, ", "))
+}
+
 // HasVariable reports whether name is a column or an --each. b may be nil.
 func (b *Builder) HasVariable(name string) bool {
 	hasName := func(each *tablepb.Each) bool { return each.Name == name }

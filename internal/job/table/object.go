@@ -47,8 +47,8 @@ func (b *Builder) Store(ctx context.Context, objects *object.Service, plan *jobp
 }
 
 // DeleteKey follows the snapshot, or its failure.
-func DeleteKey(ctx context.Context, objects *object.Service, location *jobpb.TableLocation) error {
-	return objects.DeleteObject(ctx, jobplan.SharedBucket, location.Key, nil)
+func DeleteKey(ctx context.Context, objects *object.Service, key string) error {
+	return objects.DeleteObject(ctx, jobplan.SharedBucket, key, nil)
 }
 
 // SweepKeys deletes the keys that interrupted submissions wrote before cutoff. That cannot harm a job: its snapshot
