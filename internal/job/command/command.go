@@ -70,10 +70,13 @@ func (x *executor) Run(e *sandbox.Execution) (outcome sandbox.Outcome, err error
 	}
 	outcome.Failure = x.findFailure(e, result.Exits, isDeclined)
 	outcome.HasTestedFailure = x.checker != nil && x.checker.HasTestedFailure()
-	if outcome.Failure != nil && result.IsInterpreted {
+	if outcome.Failure != nil && (result.IsInterpreted || e.HasDelegated()) {
 		e.RequireRerun()
 	} else if outcome.Failure == nil && !result.IsInterpreted && e.CanContinue() {
 		x.engine.RecordSuccess(e, result.Exits)
+	}
+	if isDeclined && e.NeedsRerun() && e.HasDelegated() {
+		x.engine.RecordRerun()
 	}
 	return outcome, nil
 }
@@ -94,11 +97,7 @@ func (x *executor) runBash(e *sandbox.Execution) ([]sandbox.Exit, error) {
 		defer unix.Close(stdin)
 	}
 	stdout, stderr := e.GetOutputPipes()
-	bash := sandbox.Program{Path: e.Environment.BashPath, Arguments: x.command.BashArguments(), Environment: append(e.BuildEnvironment(), nil)}
-	if err := e.Start(sandbox.Stage{Count: 1}, bash, []int{stdin, stdout, stderr}); err != nil {
-		return nil, err
-	}
-	return e.Wait(nil)
+	return x.engine.RunBash(e, []int{stdin, stdout, stderr})
 }
 
 // runShell runs an interactive task, whose status is no stage's.

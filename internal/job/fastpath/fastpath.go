@@ -32,6 +32,8 @@ type Engine struct {
 	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.
 	hasInterpreterGarbage bool
 	idleBuffers           []*readerBuffers
+	// hasLostProcess is set if a persistent process is why the latest RunBash is void.
+	hasLostProcess bool
 	// exits are those of the last pipeline, so far.
 	exits []sandbox.Exit
 }
@@ -109,14 +111,17 @@ func (g *Engine) Run(task *sandbox.Execution) (result Result, isDeclined bool, e
 	return result, false, err
 }
 
-// RecordSuccess takes the stages of a successful task that was not interpreted. A short one makes the interpreter due.
+// RecordSuccess takes the stages of a successful task that was not interpreted. A short one makes the fast paths due.
 func (g *Engine) RecordSuccess(task *sandbox.Execution, exits []sandbox.Exit) {
 	var cpuTime time.Duration
 	for _, exit := range exits {
 		cpuTime += exit.CPUTime
 	}
 	if task.AllowsRerun() {
-		g.planner.current.interpretation.recordPlainRun(cpuTime)
+		current := g.planner.current
+		for _, due := range []*policy{&current.interpretation, &current.bash.forking, &current.bash.delegation} {
+			due.recordPlainRun(cpuTime)
+		}
 	}
 }
 

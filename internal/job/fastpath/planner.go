@@ -49,6 +49,7 @@ type plan struct {
 	scripts map[scriptKey]*shell.Script
 	// sequencing decides whether a filter may follow processes, which must then end before it starts.
 	interpretation, sequencing policy
+	bash                       bashPlan
 }
 
 type stageKey struct {
@@ -74,6 +75,8 @@ type executable struct {
 	filterName string
 	// isKnown permits a filter and a persistent process.
 	isKnown bool
+	// canPersist is set if it is known, and one of persistent.Programs.
+	canPersist bool
 }
 
 // stage is one program to run.
@@ -186,6 +189,7 @@ func (p *planner) getExecutable(name string) *executable {
 	if !isCached {
 		if found = p.findExecutable(name); found != nil {
 			found.isKnown = p.runner.IsKnownProgram(cmp.Or(found.target, found.path))
+			found.canPersist = found.isKnown && persistent.CanPersist(cmp.Or(found.target, found.path))
 		}
 		p.current.executables[name] = found
 	}

@@ -99,17 +99,24 @@ func ViewCString(start *byte) string {
 
 // BuildEnvironment returns the task's variables as C strings, without a terminator.
 func (e *Execution) BuildEnvironment() []*byte {
-	entries := slices.Clip(e.Environment.entries)
-	if len(e.Input.Variables) > 0 {
-		entries = ApplyAssignments(entries, e.Input.Variables)
-	}
+	return e.Environment.AppendVariables(e.ListInputAssignments())
+}
+
+// AppendVariables returns the sandbox's variables with assignments, as C strings, without a terminator.
+func (e *Environment) AppendVariables(assignments []string) []*byte {
+	return ApplyAssignments(e.entries, assignments)
+}
+
+// ListInputAssignments returns the NAME=VALUE pairs that differ between tasks.
+func (e *Execution) ListInputAssignments() (assignments []string) {
+	assignments = slices.Clip(e.Input.Variables)
 	if e.Input.Path != "" && !e.Input.IsRow {
-		entries = AppendStrings(entries, taskenv.InputFileVariable+"="+e.Input.Path)
+		assignments = append(assignments, taskenv.InputFileVariable+"="+e.Input.Path)
 	}
 	if e.Input.Directory != "" {
-		entries = AppendStrings(entries, taskenv.InputDirectoryVariable+"="+e.Input.Directory)
+		assignments = append(assignments, taskenv.InputDirectoryVariable+"="+e.Input.Directory)
 	}
-	return AppendStrings(entries, taskenv.InputVariable+"="+e.Input.URL)
+	return append(assignments, taskenv.InputVariable+"="+e.Input.URL)
 }
 
 // ApplyAssignments returns a copy of environment in which the NAME=VALUE pairs replace their variables.

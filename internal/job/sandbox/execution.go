@@ -20,7 +20,7 @@ const (
 	maxOutputDelay       = 200 * time.Millisecond
 	// A task that may have to run again holds its stdout back, and is rerun if that reaches MaxProvisionalOutputBytes.
 	MaxProvisionalOutputBytes = 1 << 20
-	// maxSequentialDuration bounds an execution with isSequential or isBatched.
+	// maxSequentialDuration bounds an execution with isSequential, isBatched or a delegated call.
 	maxSequentialDuration = time.Second
 )
 
@@ -63,8 +63,9 @@ type Execution struct {
 	// hasStreamedInput is set if a stream does the work of the first stages.
 	hasStreamedInput bool
 
-	feeder   pipeFeeder
-	watchdog watchdog
+	delegation delegation
+	feeder     pipeFeeder
+	watchdog   watchdog
 	// hasSmallInput means that stdin is a file in memory.
 	hasSmallInput bool
 	// hasNewProcesses is set once a stage has run in a process that is no resident.
@@ -190,7 +191,7 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 	if e.hasOpenPipes {
 		if isOutOfMemory, err := e.hasNewOOMKills(); err != nil {
 			return nil, err
-		} else if isOutOfMemory && e.isSequential {
+		} else if isOutOfMemory && (e.isSequential || e.delegation.isUsed) {
 			e.needsRerun = true // The executor's buffers may have been the cause.
 		} else if isOutOfMemory {
 			e.limitFailure = newMemoryFailure(e.setup.MemoryLimitBytes)
@@ -261,7 +262,8 @@ func (e *Execution) enforceLimits() (err error) {
 	// The watchdog cannot tell the descriptors that the runner has sent to a resident from the task's own.
 	mayBeSpurious := e.isProvisional && failure.GetCode() == string(api.DiskLimitExceeded)
 	// Stages that run one after another may wait, or work on, where concurrent ones would have ended. A batch holds up other tasks.
-	if mayBeSpurious || (e.isSequential || e.isBatched) && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
+	isBounded := e.isSequential || e.isBatched || e.delegation.isUsed
+	if mayBeSpurious || isBounded && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {
 		e.needsRerun = true
 	} else if e.limitFailure == nil {
 		e.limitFailure = failure

@@ -135,10 +135,13 @@ func (e *Execution) servePipes(awaited int, timeout time.Duration) (isReadable b
 		{Fd: int32(e.events.notifier), Events: unix.POLLIN},
 	}
 	e.setStreamPolls(descriptors[pipeCount:])
+	polled := e.delegation.appendSockets(descriptors[:pipeCount+len(e.streams)])
 	remaining := unix.NsecToTimespec(int64(max(timeout, 0)))
-	if _, err := unix.Ppoll(descriptors[:pipeCount+len(e.streams)], &remaining, nil); err != nil && !errors.Is(err, unix.EINTR) {
+	if _, err := unix.Ppoll(polled, &remaining, nil); err != nil && !errors.Is(err, unix.EINTR) {
 		return false, err
 	}
+	copy(descriptors[:], polled) // The sockets may not have fitted.
+	e.finishDelegatedCalls(polled[pipeCount+len(e.streams):])
 	e.handleStreamPolls(descriptors[pipeCount:])
 	if descriptors[4].Revents != 0 && !e.hasNewProcesses {
 		e.events.notifier.Clear() // An earlier task has left it readable.
@@ -203,6 +206,7 @@ func (e *Execution) reapChildren() (hasChildren bool, err error) {
 			}
 		}
 		if !status.Stopped() {
+			e.checkDelegatedCalls(pid)
 			e.forgetResident(pid)
 			e.watchdog.peakMemoryBytes = max(e.watchdog.peakMemoryBytes, usage.Maxrss<<10)
 			e.recordEnd(pid, status, time.Duration(usage.Utime.Nano()+usage.Stime.Nano()))

@@ -13,7 +13,7 @@ import (
 const maxResidentBytes = 8 << 20
 
 // Resident is a child of the runner that outlives tasks. For each message on its socket it runs one stage, and replies with one byte, the status.
-// It is not traced, so it must be unable to fork. If it ends during a task other than by SIGPIPE, the execution is void.
+// It is not traced, so it must be unable to fork, except for a shell server. If it ends during a task other than by SIGPIPE, the execution is void.
 type Resident struct {
 	// pid is 0 after its end.
 	pid, socket int
@@ -22,6 +22,8 @@ type Resident struct {
 	memoryBytes int64
 	// handleLoss is called if it ends during a task, or is killed between two.
 	handleLoss func()
+	// isDelegated is set while it runs a delegatedCall.
+	isDelegated bool
 }
 
 // IsAlive accepts nil.

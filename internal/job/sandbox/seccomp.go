@@ -58,6 +58,11 @@ func buildSeccompFilter(hasListener bool) []bpf.Instruction {
 	allow, fail := seccomp.Allow, seccomp.Fail
 	denyUserNamespace := seccomp.ReturnIf(bpf.JumpBitsSet, fail(unix.EPERM), unix.CLONE_NEWUSER)
 
+	requireKey := func(number uint32) []bpf.Instruction {
+		tests := seccomp.ReturnIfArgument(ptraceKeyArgument, ptraceKey, allow)
+		return seccomp.CheckArgument(number, ptraceKeyArgument, tests, fail(unix.ENOSYS))
+	}
+
 	if hasListener {
 		// The reported mask is not the real one, so a program that restores it must not be pinned to its cores.
 		program = slices.Concat(program,
@@ -69,9 +74,7 @@ func buildSeccompFilter(hasListener bool) []bpf.Instruction {
 		seccomp.ReturnIf(bpf.JumpBitsSet, fail(unix.ENOSYS), x32SyscallBit),
 		seccomp.CheckArgument(unix.SYS_CLONE, 0, denyUserNamespace, allow),
 		seccomp.CheckArgument(unix.SYS_UNSHARE, 0, denyUserNamespace, allow),
-		seccomp.CheckArgument(unix.SYS_PTRACE, ptraceKeyArgument, seccomp.ReturnIfArgument(ptraceKeyArgument, ptraceKey, allow), fail(unix.ENOSYS)),
-		seccomp.CheckArgument(unix.SYS_PIDFD_GETFD, ptraceKeyArgument,
-			seccomp.ReturnIfArgument(ptraceKeyArgument, ptraceKey, allow), fail(unix.ENOSYS)),
+		requireKey(unix.SYS_PTRACE), requireKey(unix.SYS_PIDFD_GETFD),
 		// A process may change the resource limits of any other of its user, the runner included.
 		seccomp.CheckArgument(unix.SYS_PRLIMIT64, 0, seccomp.ReturnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
 		seccomp.CheckArgument(unix.SYS_IOPRIO_SET, 2, seccomp.ReturnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),

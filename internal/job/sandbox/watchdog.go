@@ -145,7 +145,7 @@ func (e *Execution) setThrottled(isThrottled bool) {
 	if isThrottled {
 		signal = unix.SIGSTOP
 		// No tracer would complete a call of a resident that the signal cuts short.
-		e.needsRerun = e.needsRerun || e.getAwaitedSocket() >= 0
+		e.needsRerun = e.needsRerun || e.getAwaitedSocket() >= 0 || len(e.delegation.calls) > 0
 	}
 	if e.request.Shell != nil {
 		signalAll(signal)

@@ -40,7 +40,8 @@ var listPreludeParts = sync.OnceValue(func() (parts []string) {
 	return parts
 })
 
-func quoteWord(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+// QuoteWord returns text as one literal word of bash.
+func QuoteWord(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
 
 // buildPrelude returns the part of prelude.bash that script needs, since bash takes 0.7 ms to parse all of it.
 // functions are the names of the command's functions.
@@ -54,7 +55,7 @@ func buildPrelude(script string, functions []string) string {
 	}
 	patterns := []string{"''"}
 	for _, name := range functions {
-		patterns = append(patterns, quoteWord(name))
+		patterns = append(patterns, QuoteWord(name))
 	}
 	return strings.NewReplacer(
 		"@REPORT_PATH@", taskenv.ReportPath,

@@ -127,7 +127,7 @@ func buildCommand(parsed parsedCommand, environment []string) *Command {
 	if text += script.String(); len(text) > maxScriptBytes {
 		return nil
 	}
-	return &Command{bashArguments: buildBashArguments(text), sites: b.sites}
+	return &Command{bashArguments: buildBashArguments(text), preludeSize: len(text) - script.Len(), sites: b.sites}
 }
 
 // addGroups puts the command's statements into groups. After an expansion error such as $((1/0)), bash goes on with the next line, but in

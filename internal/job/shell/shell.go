@@ -29,9 +29,11 @@ const (
 // Command is a parsed command.
 type Command struct {
 	bashArguments []string
-	sites         []site
-	script        *Script
-	pipeline      []*syntax.Stmt
+	// preludeSize is the length of the start of the script that depends on no task.
+	preludeSize int
+	sites       []site
+	script      *Script
+	pipeline    []*syntax.Stmt
 }
 
 // Validate reports why command cannot run: it is empty, too long or not valid bash.
@@ -100,6 +102,16 @@ func buildBashArguments(script string) []string {
 
 // BashArguments returns the argument vector that runs the command in bash. The caller must not change it.
 func (c *Command) BashArguments() []string { return c.bashArguments }
+
+// FormatSourcingArguments is BashArguments for a script that sources path before the command's first statement, once
+// bash has parsed that. It returns nil if the script is too long.
+func (c *Command) FormatSourcingArguments(path string) []string {
+	script, statement := c.bashArguments[2], "builtin . "+path+` "$_"; `
+	if len(c.bashArguments) > 3 || len(script)+len(statement) > MaxArgumentBytes {
+		return nil
+	}
+	return buildBashArguments(script[:c.preludeSize] + statement + script[c.preludeSize:])
+}
 
 // GetScript returns nil unless the parser reads the command exactly as bash does.
 func (c *Command) GetScript() *Script { return c.script }

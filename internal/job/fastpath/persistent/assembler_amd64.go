@@ -12,6 +12,8 @@ const (
 	rax, rcx, rdx, rsp, rsi, rdi, r8, r9, r10 = 0, 1, 2, 4, 6, 7, 8, 9, 10
 )
 
+var argumentRegisters = [...]byte{rdi, rsi, rdx, r10, r8, r9}
+
 // assembler emits amd64 code that uses no stack and no relative address outside itself.
 type assembler struct{ code []byte }
 
@@ -31,7 +33,7 @@ func (a *assembler) abortUnless(jumpOpcode byte) {
 // callKernel ends the process if the system call fails.
 func (a *assembler) callKernel(number uint64, arguments ...uint64) {
 	for index, argument := range arguments {
-		a.loadRegister([]byte{rdi, rsi, rdx, r10, r8, r9}[index], argument)
+		a.loadRegister(argumentRegisters[index], argument)
 	}
 	a.loadRegister(rax, number)
 	a.emit(0x0f, 0x05, 0x48, 0x85, 0xc0) // syscall; test %rax,%rax

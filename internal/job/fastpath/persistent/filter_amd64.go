@@ -19,17 +19,23 @@ var reversibleSyscalls = []uint32{
 	unix.SYS_ACCESS, unix.SYS_FACCESSAT, unix.SYS_FACCESSAT2, unix.SYS_READLINK, unix.SYS_READLINKAT, unix.SYS_GETCWD,
 	unix.SYS_MUNMAP, unix.SYS_MREMAP, unix.SYS_MINCORE, unix.SYS_FUTEX,
 	unix.SYS_RT_SIGPROCMASK, unix.SYS_SIGALTSTACK, unix.SYS_RT_SIGRETURN, unix.SYS_RESTART_SYSCALL,
-	unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETGID, unix.SYS_GETEGID, unix.SYS_GETGROUPS, unix.SYS_GETPPID, unix.SYS_GETPGRP,
+	unix.SYS_GETUID, unix.SYS_GETEUID, unix.SYS_GETGID, unix.SYS_GETEGID, unix.SYS_GETGROUPS,
 	unix.SYS_UNAME, unix.SYS_SYSINFO, unix.SYS_SCHED_GETAFFINITY, unix.SYS_GETCPU, unix.SYS_GETRANDOM, unix.SYS_GETTIMEOFDAY, unix.SYS_TIME,
 }
 
 // buildFilter returns the filter of a persistent process, which adds to the runner's. exit_group and brk(0) enter the stub.
 // A call that the stub could not undo, or whose result could differ in a new process, kills the process.
-func buildFilter(allowsGetpid bool) []bpf.Instruction {
+func buildFilter(options stubOptions) []bpf.Instruction {
 	allow, kill, trap := seccomp.Allow, bpf.RetConstant{Val: unix.SECCOMP_RET_KILL_PROCESS}, bpf.RetConstant{Val: unix.SECCOMP_RET_TRAP}
-	allowed := reversibleSyscalls
-	if allowsGetpid {
-		allowed = append(slices.Clip(allowed), unix.SYS_GETPID)
+	allowed := slices.Clip(reversibleSyscalls)
+	if options.allowsGetpid {
+		allowed = append(allowed, unix.SYS_GETPID)
+	}
+	if options.allowsGetpid || !options.isDelegated {
+		allowed = append(allowed, unix.SYS_GETPPID, unix.SYS_GETPGRP)
+	}
+	if options.isDelegated {
+		allowed = append(allowed, unix.SYS_FCHDIR) // The stub sets the directory for each call.
 	}
 	// SIGSYS is the last standard signal. The disposition of any signal may be read.
 	signalTests := slices.Concat(

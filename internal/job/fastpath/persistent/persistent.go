@@ -24,6 +24,11 @@ const (
 	stringsPaddingBytes = 8 << 10
 )
 
+type stubOptions struct {
+	substitutionCount         int
+	allowsGetpid, isDelegated bool
+}
+
 // stackLayout says where a persistent process expects its arguments and environment.
 type stackLayout struct {
 	// pointerCount is the length of argv and envp together, with their terminators.
@@ -60,6 +65,9 @@ func (l *stackLayout) encode(buffer []byte, call sandbox.Program) []byte {
 
 // Process is the persistent process of one stage. Its zero value has none.
 type Process struct {
+	// IsDelegated is set if it serves the children of a real bash. Each call then brings its working directory.
+	IsDelegated bool
+
 	resident     *sandbox.Resident
 	path         string
 	layout       stackLayout
@@ -76,16 +84,19 @@ var Programs = strings.Fields(`b2sum base32 base64 basename cat cksum comm cut d
 	md5sum nl numfmt od paste printenv printf readlink seq sha1sum sha224sum sha256sum sha384sum sha512sum shuf sort stat sum tac tail tee tr
 	unexpand uniq wc cmp column diff rev xxd grep sed gawk mawk perl jq gzip bzip2 bunzip2 bzcat xz zstd tabix samtools bcftools`)
 
-// canPersist reports whether the program is one of Programs, and only the node's own files take part in linking it.
-func canPersist(call sandbox.Program) bool {
-	return slices.Contains(Programs, sandbox.GetProgramName(call.Path)) &&
-		!slices.ContainsFunc(call.Environment, func(entry *byte) bool {
-			return entry != nil && (strings.HasPrefix(sandbox.ViewCString(entry), "LD_") || strings.HasPrefix(sandbox.ViewCString(entry), "GLIBC_"))
-		})
+// CanPersist reports whether the program at path is one of Programs.
+func CanPersist(path string) bool { return slices.Contains(Programs, sandbox.GetProgramName(path)) }
+
+// changesLinking reports whether other files than the node's own may take part in linking the program.
+func changesLinking(call sandbox.Program) bool {
+	return slices.ContainsFunc(call.Environment[:len(call.Environment)-1], func(entry *byte) bool {
+		text := sandbox.ViewCString(entry)
+		return strings.HasPrefix(text, "LD_") || strings.HasPrefix(text, "GLIBC_")
+	})
 }
 
-// namesProcFile reports whether an argument names the files in which a process sees its own history.
-func namesProcFile(argument string) bool { return strings.Contains(argument, "/proc/") }
+// NamesProcFile reports whether an argument names the files in which a process sees its own history.
+func NamesProcFile(argument string) bool { return strings.Contains(argument, "/proc/") }
 
 // mayExposePID reports whether an argument of gawk lets its result depend on the process ID. Programs seed random
 // numbers with that ID, which a persistent process repeats. gawk reads it at every start, and shows it in PROCINFO alone.
@@ -97,22 +108,25 @@ func mayExposePID(argument string) bool {
 
 // Accepts reports whether the process may run call. Arguments can change from task to task.
 func (p *Process) Accepts(call sandbox.Program) bool {
-	return p.IsAlive() && p.path == call.Path && !slices.ContainsFunc(call.Arguments, namesProcFile) &&
+	return p.IsAlive() && p.path == call.Path && !slices.ContainsFunc(call.Arguments, NamesProcFile) &&
 		(!p.allowsGetpid || !slices.ContainsFunc(call.Arguments, mayExposePID))
 }
 
 // Create reports whether it has started a process for calls like this one. It takes the arguments of sandbox.Runner.CreateResident.
 func (p *Process) Create(runner *sandbox.Runner, call sandbox.Program, handleLoss func()) bool {
-	if !isSupported || !canPersist(call) || slices.ContainsFunc(call.Arguments, namesProcFile) {
+	if !isSupported || !CanPersist(call.Path) || changesLinking(call) {
 		return false
 	}
 	last := len(call.Environment) - 2
+	if last < 0 || slices.ContainsFunc(call.Arguments, NamesProcFile) {
+		return false
+	}
 	padded := sandbox.ViewCString(call.Environment[last]) + strings.Repeat(" ", stringsPaddingBytes)
 	call.Environment = append(sandbox.AppendStrings(slices.Clone(call.Environment[:last]), padded), nil)
 	p.path, p.allowsGetpid = call.Path, sandbox.GetProgramName(call.Path) == "gawk" && !slices.ContainsFunc(call.Arguments, mayExposePID)
 	var err error
 	p.resident, err = runner.CreateResident(call, func(pid int, ptraceKey uint64) (_ int64, err error) {
-		p.layout, err = installStub(pid, ptraceKey, call.SubstitutionCount, p.allowsGetpid)
+		p.layout, err = installStub(pid, ptraceKey, stubOptions{call.SubstitutionCount, p.allowsGetpid, p.IsDelegated})
 		return p.layout.memoryBytes, err
 	}, handleLoss)
 	return err == nil
@@ -120,13 +134,22 @@ func (p *Process) Create(runner *sandbox.Runner, call sandbox.Program, handleLos
 
 // Start reports whether the process has taken the call.
 func (p *Process) Start(e *sandbox.Execution, stage sandbox.Stage, call sandbox.Program, descriptors []int) bool {
-	if !p.Accepts(call) {
-		return false
+	resident, message := p.PrepareCall(call)
+	return resident != nil && e.StartResident(resident, stage, message, descriptors)
+}
+
+// PrepareCall returns the resident and its message for call, or nil if it cannot run that.
+func (p *Process) PrepareCall(call sandbox.Program) (*sandbox.Resident, []byte) {
+	if !p.Accepts(call) || p.IsDelegated && changesLinking(call) {
+		return nil, nil
 	}
 	message := p.layout.encode(p.message, call)
 	if message == nil {
-		return false
+		return nil, nil
 	}
 	p.message = message
-	return e.StartResident(p.resident, stage, message, descriptors)
+	return p.resident, message
 }
+
+// IsBusy reports whether the process runs a call for a child of bash.
+func (p *Process) IsBusy() bool { return p.IsAlive() && p.resident.IsBusy() }

@@ -53,7 +53,7 @@ type snapshot struct {
 
 // installStub takes a snapshot of a child that was spawned with isTraced and with its control socket as descriptor 0.
 // It leaves the child running in the stub. After an error the caller kills and reaps the child.
-func installStub(pid int, ptraceKey uint64, substitutionCount int, allowsGetpid bool) (stackLayout, error) {
+func installStub(pid int, ptraceKey uint64, options stubOptions) (stackLayout, error) {
 	t := attachTracee(pid, ptraceKey)
 	defer t.memory.Close()
 	entryCode := string(t.readMemory(t.registers.Rip, linkerResumeOffset+len(linkerEntrySuffix)))
@@ -77,10 +77,10 @@ func installStub(pid int, ptraceKey uint64, substitutionCount int, allowsGetpid 
 	}
 
 	size := s.getStubSize()
-	s.layout.substitutionCount = substitutionCount
+	s.layout.substitutionCount = options.substitutionCount
 	s.layout.memoryBytes = int64(size + s.writableBytes + retainedHeapBytes)
 	base := t.injectSyscall(unix.SYS_MMAP, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, ^uint64(0), 0)
-	stub, err := generateStub(s, addressRange{base, base + size}, allowsGetpid)
+	stub, err := generateStub(s, addressRange{base, base + size}, options)
 	if err != nil {
 		return stackLayout{}, err
 	}

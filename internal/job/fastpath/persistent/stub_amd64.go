@@ -30,6 +30,9 @@ const (
 	retainedHeapBytes   = 132 << 10
 	retainedBreakOffset = retainedHeapBytes - 7
 
+	// maxDescriptorCount covers the standard descriptors, the substitutions and the working directory.
+	maxDescriptorCount = taskenv.FirstSubstitutionDescriptor + 2
+
 	standardSignalCount = 31
 	signalMaskBytes     = 8
 	// Values of the kernel's signal interface on amd64.
@@ -72,7 +75,7 @@ func (s *stub) addConstant(data []byte) uint64 {
 	return address
 }
 
-func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*stub, error) {
+func generateStub(saved *snapshot, mapping addressRange, options stubOptions) (*stub, error) {
 	s := &stub{variablesAddress: mapping.start, constantsAddress: mapping.start + uint64(pageBytes)}
 	var restoration assembler
 	for _, run := range saved.runs {
@@ -82,7 +85,7 @@ func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*st
 			restoration.copyMemory(run.addressRange, s.addConstant(run.data))
 		}
 	}
-	filter, err := s.addFilter(buildFilter(allowsGetpid))
+	filter, err := s.addFilter(buildFilter(options))
 	if err != nil {
 		return nil, err
 	}
@@ -102,6 +105,10 @@ func generateStub(saved *snapshot, mapping addressRange, allowsGetpid bool) (*st
 	reset.callKernel(unix.SYS_WRITE, controlDescriptor, status, 1)
 	// All other descriptors are closed, so those that arrive are numbered from 0.
 	reset.callKernel(unix.SYS_RECVMSG, controlDescriptor, s.addMessageHeader(saved), 0)
+	if directory := uint64(3 + options.substitutionCount); options.isDelegated {
+		reset.callKernel(unix.SYS_FCHDIR, directory)
+		reset.callKernel(unix.SYS_CLOSE, directory)
+	}
 	for index := range uint64(saved.layout.substitutionCount) {
 		reset.callKernel(unix.SYS_DUP2, 3+index, taskenv.FirstSubstitutionDescriptor-index)
 		reset.callKernel(unix.SYS_CLOSE, 3+index)
@@ -142,7 +149,7 @@ func (s *stub) addFilter(filter []bpf.Instruction) (uint64, error) {
 
 // addMessageHeader returns the address of a struct msghdr that scatters a message of stackLayout.encode over the stack.
 func (s *stub) addMessageHeader(saved *snapshot) uint64 {
-	layout, controlSize := saved.layout, unix.CmsgSpace(4*(3+saved.layout.substitutionCount))
+	layout, controlSize := saved.layout, unix.CmsgSpace(4*maxDescriptorCount)
 	vectors := s.addVariable(saved.stackPointer+8, uint64(8*layout.pointerCount), layout.stringsAddress, uint64(layout.stringsSize))
 	control := s.addVariable(make([]uint64, controlSize/8)...)
 	return s.addVariable(0, 0, vectors, 2, control, uint64(controlSize), 0)

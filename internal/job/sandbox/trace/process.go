@@ -16,14 +16,19 @@ import (
 type Process struct {
 	// The group's leader may have ended before the stopped thread, and then has only its name left.
 	leaderDirectory, threadDirectory string
+	// name, unless empty, replaces the kernel's.
+	name string
 }
 
 func newProcess(pid, threadID int) Process {
-	return Process{"/proc/" + strconv.Itoa(pid), fmt.Sprintf("/proc/%d/task/%d", pid, threadID)}
+	return Process{leaderDirectory: "/proc/" + strconv.Itoa(pid), threadDirectory: fmt.Sprintf("/proc/%d/task/%d", pid, threadID)}
 }
 
 // ReadName returns the first 15 bytes of the base name by which the program or script was executed.
 func (p Process) ReadName() string {
+	if p.name != "" {
+		return p.name
+	}
 	name, _ := os.ReadFile(p.leaderDirectory + "/comm")
 	return strings.TrimSuffix(string(name), "\n")
 }

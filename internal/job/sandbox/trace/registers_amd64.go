@@ -22,6 +22,13 @@ func (r *registers) setNextCall(next call) {
 	r.Rdi, r.Rsi, r.Rdx, r.R10, r.R8, r.R9 = a[0], a[1], a[2], a[3], a[4], a[5]
 }
 
+// replaceCall takes a thread in a seccomp stop.
+func (t tracee) replaceCall(number, argument uint64) {
+	r, _ := t.getRegisters()
+	r.Orig_rax, r.Rdi = number, argument
+	t.setRegisters(r)
+}
+
 func isEpollWait(number uint64) bool {
 	return number == unix.SYS_EPOLL_WAIT || number == unix.SYS_EPOLL_PWAIT
 }

@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"encoding/binary"
 	"strconv"
 	"strings"
 	"unsafe"
@@ -26,14 +25,10 @@ func (r *registers) getReturningCall(t tracee) (_ call, isReturning bool) {
 	if !isReadable || code[0]>>32 != syscallInstruction {
 		return call{}, false
 	}
-	setNumber := func(number uint32) {
-		data := binary.NativeEndian.AppendUint32(nil, number)
-		t.accessRegisterSet(unix.PTRACE_SETREGSET, unix.NT_ARM_SYSTEM_CALL, unsafe.Pointer(&data[0]), len(data))
-	}
 	returning := call{r.Regs[numberRegister], [6]uint64(r.Regs[:6])}
-	setNumber(uint32(returning.number))
+	t.setCallNumber(uint32(returning.number))
 	fields := strings.Fields(t.readProcFile("syscall"))
-	setNumber(1<<32 - 1)
+	t.setCallNumber(1<<32 - 1)
 	if len(fields) <= len(returning.arguments) {
 		return call{}, false
 	}
@@ -50,6 +45,18 @@ func (r *registers) setResult(result int64) { r.Regs[0] = uint64(result) }
 func (r *registers) setNextCall(next call) {
 	r.Pc, r.Regs[numberRegister] = r.Pc-syscallInstructionBytes, next.number
 	copy(r.Regs[:], next.arguments[:])
+}
+
+func (t tracee) setCallNumber(number uint32) {
+	t.accessRegisterSet(unix.PTRACE_SETREGSET, unix.NT_ARM_SYSTEM_CALL, unsafe.Pointer(&number), int(unsafe.Sizeof(number)))
+}
+
+// replaceCall takes a thread in a seccomp stop.
+func (t tracee) replaceCall(number, argument uint64) {
+	r, _ := t.getRegisters()
+	r.Regs[0] = argument
+	t.setRegisters(r)
+	t.setCallNumber(uint32(number))
 }
 
 func isEpollWait(number uint64) bool { return number == unix.SYS_EPOLL_PWAIT }

@@ -50,6 +50,8 @@ type Tracer struct {
 	Syscalls SyscallObserver
 	// Intercept is optional, and follows Observer.InspectStart. If it returns true, the process stays stopped.
 	Intercept func(*Suspension) bool
+	// SyscallHook is optional, excludes Syscalls, and is set before Attach.
+	SyscallHook SyscallHook
 	// Err is set if a tracee could compute another result than without a tracer. The caller must then kill all of them.
 	Err error
 
@@ -90,7 +92,7 @@ func NewTracer(observer Observer, key uint64) *Tracer {
 // Attach starts to trace a process that has neither threads nor children yet.
 func (t *Tracer) Attach(pid int) error {
 	options := uintptr(processOptions)
-	if t.Syscalls != nil {
+	if t.Syscalls != nil || t.SyscallHook != nil {
 		options |= unix.PTRACE_O_TRACESECCOMP
 	}
 	attached := &thread{tracee: tracee{pid, t.key}, pid: pid}
@@ -151,7 +153,9 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 	case unix.PTRACE_EVENT_CLONE:
 		t.handleFork(stopped.getEventMessage(), 0)
 	case unix.PTRACE_EVENT_SECCOMP:
-		if t.handleSyscall(stopped); wasInterrupted {
+		if isHeld := t.handleSyscall(stopped); isHeld {
+			return
+		} else if wasInterrupted {
 			stopped.interrupt() // Any stop cancels the request, but its wake-up would still shorten the call.
 		}
 	case unix.PTRACE_EVENT_EXEC:
@@ -186,7 +190,7 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 	}
 }
 
-func (t *Tracer) handleSyscall(stopped *thread) {
+func (t *Tracer) handleSyscall(stopped *thread) (isHeld bool) {
 	// This is the kernel's struct ptrace_syscall_info.
 	var info struct {
 		_         [3]uint64
@@ -194,9 +198,14 @@ func (t *Tracer) handleSyscall(stopped *thread) {
 		arguments [6]uint64
 	}
 	// After SIGKILL this fails, and the tracee skips the call.
-	if stopped.accessData(unix.PTRACE_GET_SYSCALL_INFO, unsafe.Sizeof(info), unsafe.Pointer(&info)) {
-		t.Syscalls.InspectSyscall(stopped.pid, stopped.threadID, uint32(info.number), info.arguments)
+	if !stopped.accessData(unix.PTRACE_GET_SYSCALL_INFO, unsafe.Sizeof(info), unsafe.Pointer(&info)) {
+		return false
 	}
+	if t.SyscallHook != nil {
+		return t.SyscallHook(stopped.threadID, uint32(info.number), info.arguments)
+	}
+	t.Syscalls.InspectSyscall(stopped.pid, stopped.threadID, uint32(info.number), info.arguments)
+	return false
 }
 
 // handleFork takes the arguments of addThread.
