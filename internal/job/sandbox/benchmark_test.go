@@ -44,6 +44,9 @@ var benchmarkCommands = [][2]string{
 	{"files", "zcat >reads.fq; grep -c GATTACA reads.fq; wc -l <reads.fq"},
 	{"script", `bash count.sh "$MOBULA_INPUT_FILE"`},
 	{"bash", `trap : EXIT; zcat | grep -c GATTACA`},
+	{"bash_awk", `cd /tmp; zcat | awk 'NR % 4 == 2 {n += length($0)} END {print n}'`},
+	{"bash_files", `d=$(mktemp -d); zcat >"$d/reads.fq"; for f in "$d"/*.fq; do sed -n 2~4p "$f" | sort | uniq | wc -l; done`},
+	{"bash_array", `declare -A n; for m in GAT TAT; do n[$m]=$(zcat "$MOBULA_INPUT_FILE" | grep -c $m); done; echo "${n[GAT]} ${n[TAT]}"`},
 	{"python", `zcat | python3 -c 'import sys; print(sum("GATTACA" in line for line in sys.stdin))'`},
 }
 

@@ -112,5 +112,6 @@ func TestDelegatedGrepDoesNotHideACrash(t *testing.T) {
 	s.requirePrograms("python3")
 	s.warmUpBash(command, []byte("\n"), "grep")
 	_, failure := s.runTask(newTask(command, []byte("yes\n")))
-	require.ErrorContains(t, failure, "crashed")
+	require.NotNil(t, failure)
+	require.Contains(t, failure.Message, "crashed")
 }
