@@ -8,6 +8,7 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/mobula-store/mobula/internal/job/fastpath/interpreter"
 	"github.com/mobula-store/mobula/internal/job/fastpath/persistent"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/shell"
@@ -79,6 +80,9 @@ func (g *Engine) startFromServer(task *sandbox.Execution, stage sandbox.Stage, d
 	startup, names := fmt.Sprintf("RANDOM=%d SECONDS=0", rand.Int32()), "" //nolint:gosec // The runtime seeds it from the kernel.
 	for _, assignment := range inputs {
 		name, value, _ := strings.Cut(assignment, "=")
+		if !interpreter.IsPlainName(name) {
+			return false, nil
+		}
 		startup, names = startup+" "+name+"="+shell.QuoteWord(value), names+name+"= "
 	}
 	if !b.server.IsAlive() {
@@ -103,13 +107,11 @@ func (g *Engine) startFromServer(task *sandbox.Execution, stage sandbox.Stage, d
 func (g *Engine) createServer(task *sandbox.Execution, emptyInputs []string) *sandbox.Resident {
 	current, environment := g.planner.current, &task.Environment
 	arguments := current.command.FormatSourcingArguments(persistent.StartupPath)
-	_, setsRandom := environment.Variables["RANDOM"]
-	_, setsSeconds := environment.Variables["SECONDS"]
 	if arguments == nil || g.planner.needsBash || !task.IsKnownProgram(environment.BashPath) {
 		return nil
 	}
 	// The kernel's copy of a fork's environment is the server's.
-	if setsRandom || setsSeconds || slices.ContainsFunc(current.command.BashArguments(), persistent.NamesProcFile) {
+	if slices.ContainsFunc(current.command.BashArguments(), persistent.NamesProcFile) {
 		return nil
 	}
 	bash := sandbox.Program{

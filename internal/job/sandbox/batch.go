@@ -76,6 +76,7 @@ func (s *Sandbox) RunBatch(ctx context.Context, command string, inputs []BatchIn
 
 func (r *Runner) runBatch(requests []*sandboxpb.Request) (*sandboxpb.Reply, error) {
 	batch, start, outputSize := &sandboxpb.Reply{}, time.Now(), 0
+	var unprobed *Execution
 	for _, request := range requests {
 		task := newExecution(r, request)
 		task.isBatched, task.isProvisional = true, true
@@ -83,8 +84,14 @@ func (r *Runner) runBatch(requests []*sandboxpb.Request) (*sandboxpb.Reply, erro
 		if err == nil {
 			err = r.inputs.withdraw(request)
 		}
-		if batch.IsDeclined = reply == nil; batch.IsDeclined || err != nil {
+		if err != nil {
 			return batch, err
+		}
+		if batch.IsDeclined = reply == nil; batch.IsDeclined {
+			break
+		}
+		if task.needsScratchProbe {
+			unprobed = task
 		}
 		reply.Stdout, reply.Stderr = bytes.Clone(reply.Stdout), bytes.Clone(reply.Stderr)
 		batch.Batch, outputSize = append(batch.Batch, reply), outputSize+len(reply.Stdout)
@@ -94,6 +101,9 @@ func (r *Runner) runBatch(requests []*sandboxpb.Request) (*sandboxpb.Reply, erro
 		if outputSize > MaxBatchBytes || time.Since(start) > maxBatchDuration {
 			break
 		}
+	}
+	if unprobed != nil && unprobed.checkFreeSpace() != nil {
+		return &sandboxpb.Reply{IsDeclined: true}, nil
 	}
 	return batch, nil
 }

@@ -74,6 +74,8 @@ type Execution struct {
 	isProvisional, isSequential bool
 	// isBatched makes the execution provisional. If it is void, fails or leaves large files, run returns no reply.
 	isBatched bool
+	// needsScratchProbe is set if the result counts only after a checkFreeSpace at the end of the batch.
+	needsScratchProbe bool
 	// hasWrittenFiles is set once OpenTaskFile has opened a file for writing.
 	hasWrittenFiles bool
 	// outputFiles are the named files that travel in the reply.
@@ -162,8 +164,8 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 	}
 	failure := outcome.Failure
 	closeAll(e.Input.Pipe)
-	if e.hasNewProcesses && len(e.residents) > 0 {
-		signalAll(unix.SIGCONT) // The task may have stopped an idle process.
+	if e.hasNewProcesses && e.delegation.delegate == nil {
+		e.signalResidents(unix.SIGCONT) // The task may have stopped one.
 	}
 	if e.hasOpenPipes {
 		e.releasePipes()
@@ -172,7 +174,7 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 	var left leftovers
 	// A resident can create nothing, but it can write to a file of Init.
 	if e.hasNewProcesses || e.hasWrittenFiles || e.workspace.isOverlay && e.hasOpenPipes {
-		if e.limitFailure == nil {
+		if e.limitFailure == nil && !e.deferScratchProbe() {
 			e.limitFailure = e.checkFreeSpace()
 		}
 		var err error

@@ -104,6 +104,18 @@ func TestTaskThatSignalsIdleProcessesHarmsNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestBatchOnAFullDiskYieldsNoResult(t *testing.T) {
+	runOnSmallDisk(t, Config{}, func(f *fixture) {
+		s, inputs := f.newRealBashSandbox(), []BatchInput{{Name: "a", Data: []byte("a")}, {Name: "b", Data: []byte("b")}}
+		const command = realBashPrefix + "sh -c 'cat >file; cat file; rm file'"
+		f.fillDisk()
+		results, isDeclined, err := s.RunBatch(t.Context(), command, inputs)
+		require.NoError(t, err)
+		require.Empty(t, results)
+		require.True(t, isDeclined)
+	})
+}
+
 func TestDelegatedGrepDoesNotHideACrash(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newRealBashSandbox()

@@ -100,6 +100,13 @@ func (r *Runner) forgetResident(pid int) {
 	}
 }
 
+// signalResidents costs much less than signalAll, for which the kernel visits every process of the machine.
+func (r *Runner) signalResidents(signal unix.Signal) {
+	for _, s := range r.residents {
+		_ = unix.Kill(s.pid, signal)
+	}
+}
+
 // KillResidents must not be called while a task runs.
 func (r *Runner) KillResidents() {
 	for len(r.residents) > 0 {

@@ -77,3 +77,11 @@ func (e *Execution) checkFreeSpace() *sandboxpb.Failure {
 	errno, _ := errors.AsType[unix.Errno](err)
 	return &sandboxpb.Failure{Code: scratchFaultCode, ExitCode: int32(errno)}
 }
+
+// deferScratchProbe reports whether the batch's one probe can stand for the task's. The probe's inode takes locks of the
+// whole file system. A task that has left files needs its own, since their removal may end the shortage.
+func (e *Execution) deferScratchProbe() bool {
+	w := &e.workspace
+	e.needsScratchProbe = e.isBatched && w.work.isClean() && w.output.isClean() && w.temporary.isClean()
+	return e.needsScratchProbe
+}

@@ -152,9 +152,7 @@ func (e *Execution) setThrottled(isThrottled bool) {
 	} else if e.tracer != nil {
 		e.tracer.SetPaused(isThrottled)
 	}
-	for _, s := range e.residents {
-		_ = unix.Kill(s.pid, signal)
-	}
+	e.signalResidents(signal)
 }
 
 func newFailure(code api.TaskErrorCode, format string, arguments ...any) *sandboxpb.Failure {
