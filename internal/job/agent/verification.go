@@ -12,7 +12,8 @@ import (
 // One verification covers all the results that wait, and they hold no slot. See journal/node-health.md.
 
 const (
-	// While a job has running tasks, its verifications pause for verificationPauseFactor times the duration of the last.
+	// While a job has running tasks, its verifications pause for verificationPauseFactor times the shorter of the last two.
+	// A single one can be much longer: it has waited for a core, or has looked up all entries of an image.
 	verificationPauseFactor = 20
 	// maxHeldCount waiting results end that pause.
 	maxHeldCount = 8192
@@ -33,6 +34,8 @@ type verifier struct {
 	heldCount int
 	isRunning bool
 	pauseEnd  time.Time
+	// lastDuration is that of the latest verification.
+	lastDuration time.Duration
 	// endPause has a capacity of 1.
 	endPause chan struct{}
 }
@@ -115,7 +118,7 @@ func (a *Agent) runVerifications(j *jobState) {
 		}
 
 		a.mutex.Lock()
-		v.pauseEnd = time.Now().Add(verificationPauseFactor * duration)
+		v.pauseEnd, v.lastDuration = time.Now().Add(verificationPauseFactor*min(duration, v.lastDuration)), duration
 		isRunning = v.next != nil
 		v.isRunning = isRunning
 		a.mutex.Unlock()
