@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"runtime"
 	"slices"
 	"testing"
@@ -222,4 +223,31 @@ func TestCancelEndsAStream(t *testing.T) {
 	task.Stdout = cancellingWriter(cancel)
 	_, err := f.newStreamSandbox(Spec{}).RunTask(ctx, task)
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+var benchmarkFile = flag.String("streams.file", "", "gzip file for BenchmarkStreams")
+
+// BenchmarkStreams reports the CPU time for a file that is known to be intact, with and without streams.
+func BenchmarkStreams(b *testing.B) {
+	input, err := os.ReadFile(*benchmarkFile)
+	if err != nil {
+		b.Skip("-streams.file names no file")
+	}
+	for _, workload := range benchmarkCommands {
+		for _, declinesStreams := range []bool{true, false} {
+			b.Run(fmt.Sprint(workload[0], "/streams=", !declinesStreams), func(b *testing.B) {
+				f := newFixture(b, Config{})
+				s := f.newSandbox(Spec{Assets: []File{{Name: "count.sh", Data: []byte(benchmarkScript)}}})
+				task := f.newDiskTask(workload[1], input)
+				task.DeclinesStreams = declinesStreams
+				expected, _ := s.runTask(task)
+				runnerBefore, programBefore := runnerCPUCounter.Load(), programCPUCounter.Load()
+				for b.Loop() {
+					s.requireTaskOutput(task, expected)
+				}
+				reportCPU(b, "runner-cpu-µs/op", time.Duration(runnerCPUCounter.Load()-runnerBefore)*time.Microsecond)
+				reportCPU(b, "task-cpu-µs/op", time.Duration(programCPUCounter.Load()-programBefore)*time.Microsecond)
+			})
+		}
+	}
 }
