@@ -36,16 +36,19 @@ func callJob[Reply any](ctx context.Context, c *Client, id string, r request, bo
 
 // checkEncoding rejects the text that JSON encoding would silently alter.
 func checkEncoding(spec *api.JobSpec) error {
-	others := []string{spec.Output, spec.OutputSuffix, spec.Init, spec.Publish, spec.Name}
+	others := []string{spec.Output, spec.OutputSuffix, spec.Init, spec.Publish, spec.Name, spec.Tasks}
 	for _, phase := range spec.Phases {
-		others = append(others, phase.Command)
+		others = append(others, phase.Command, phase.GroupByKey)
+	}
+	for _, each := range spec.Each {
+		others = append(others, each.Values...)
 	}
 	for _, asset := range spec.Assets {
 		others = append(others, asset.URL)
 	}
 	for _, texts := range [][]string{spec.Inputs, spec.LiteralInputs, spec.Sidecars, spec.Environment, others} {
 		if index := slices.IndexFunc(texts, func(text string) bool { return !utf8.ValidString(text) }); index >= 0 {
-			return fmt.Errorf("%q in the job spec is not valid UTF-8", texts[index])
+			return fmt.Errorf("%.1000q in the job spec is not valid UTF-8", texts[index])
 		}
 	}
 	return nil

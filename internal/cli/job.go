@@ -134,7 +134,7 @@ func newJobResultsCommand() *cobra.Command {
 			if failure := result.Error; failure != nil {
 				detail = strings.TrimSuffix(fmt.Sprintf("%s: %s: %s", failure.Code, failure.Message, strings.TrimSpace(failure.Stderr)), ": ")
 			}
-			_, err := fmt.Fprintf(output, "%s\t%s\t%s\n", result.Status, escapeText(describeTask(result)), escapeText(detail))
+			_, err := fmt.Fprintf(output, "%s\t%s\t%s\n", result.Status, escapeText(describeResult(result)), escapeText(detail))
 			return err
 		})
 		return cmp.Or(err, output.Flush())
@@ -150,5 +150,5 @@ func describeTask(result *api.TaskResult) string {
 	if result.Phase != nil && result.Reducer != nil {
 		return fmt.Sprintf("phase %d, reducer %d", *result.Phase, *result.Reducer)
 	}
-	return result.Input
+	return cmp.Or(result.Task, result.Input)
 }

@@ -18,6 +18,7 @@ type jobFlags struct {
 	spec       api.JobSpec
 	assets     *[]string
 	inputLists []string
+	tasks      taskFlags
 	token      string
 	dryRun     bool
 	asJSON     *bool
@@ -38,6 +39,7 @@ func addJobFlags(command *cobra.Command) *jobFlags {
 	flags.Func("join", "`MODE` bytes joins a single reducer's pieces, the outputs of --split and the printed outputs exactly; "+
 		"text adds a newline to text that lacks its last one (default: text, unless the pieces could be binary)", newJoinParser(&f.spec.Join))
 	flags.StringArrayVar(&f.inputLists, "inputs-from", nil, "read one literal object URL per line from `FILE`, or from stdin for -")
+	f.addTaskFlags(flags)
 	flags.StringVar(&f.spec.Output, "output", "", "store final outputs under `s3://BUCKET/PREFIX/`JOB_ID/ (default: your own bucket)")
 	flags.StringVar(&f.spec.OutputSuffix, "output-suffix", "", "append `SUFFIX` to each output's name")
 	flags.StringVar(&f.spec.Publish, "publish", "", "store the files of $MOBULA_OUTPUT_DIR under `s3://BUCKET/PREFIX/`, with no job ID")
@@ -123,8 +125,10 @@ func (f *jobFlags) validate(inputs []string) error {
 	if len(f.spec.Phases) == 0 && !f.dryRun {
 		return usageErrorf("a job needs --map or --reduce, or --reduce-files")
 	}
-	if len(inputs) == 0 && len(f.inputLists) == 0 {
-		return usageErrorf("a job needs an INPUT or --inputs-from")
+	if hasInputs := len(inputs)+len(f.inputLists) > 0; !hasInputs && f.tasks.tablePath == "" {
+		return usageErrorf("a job needs an INPUT or --inputs-from, or --tasks")
+	} else if hasInputs && f.tasks.tablePath != "" {
+		return usageErrorf("--tasks excludes INPUT and --inputs-from; put the URLs in a column of the table")
 	}
 	for _, input := range inputs {
 		if _, err := parseURL(input); err != nil {

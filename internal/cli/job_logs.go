@@ -35,7 +35,7 @@ func newJobLogsCommand() *cobra.Command {
 	command.RunE = runWithClient(func(in *invocation) error {
 		printer := &logPrinter{output: in.stdout, streams: map[string]map[logSource]*logStream{}, isFinished: map[string]bool{}}
 		if len(in.arguments) > 1 {
-			if _, err := parseObjectURL(in.arguments[1]); err != nil {
+			if _, err := parseObjectURL(in.arguments[1]); err != nil && !strings.HasPrefix(in.arguments[1], "task-") {
 				return usageErrorf("input %w", err)
 			}
 			printer.input = in.arguments[1]
@@ -78,7 +78,7 @@ func (p *logPrinter) printLogs(in *invocation, id string, follows bool) error {
 			return err
 		}
 		for _, log := range logs.Logs {
-			task := describeTask(&api.TaskResult{Input: log.Input, Phase: log.Phase, Reducer: log.Reducer})
+			task := describeTask(&api.TaskResult{Task: log.Task, Input: log.Input, Phase: log.Phase, Reducer: log.Reducer})
 			p.printData(task, p.getStream(task, logSource{log.Node, log.Attempt}), log.Offset, string(log.Data))
 		}
 		if start := time.Now(); logs.HasEnded || start.After(nextScan) {

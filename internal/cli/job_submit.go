@@ -45,6 +45,9 @@ func submitJob(in *invocation, flags *jobFlags, onStart func(id string) error) (
 		}
 		spec.LiteralInputs = append(spec.LiteralInputs, urls...)
 	}
+	if err := flags.tasks.readInto(in, spec); err != nil {
+		return err
+	}
 	if spec.Assets, err = resolveAssets(in, *flags.assets, flags.dryRun); err != nil {
 		return err
 	}

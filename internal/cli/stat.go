@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -54,7 +55,7 @@ func printProvenance(table *tabwriter.Writer, origin *api.Provenance) {
 		printRow(table, "image", origin.Image)
 	}
 	if origin.Input != "" {
-		printRow(table, "input", origin.Input+", version "+origin.InputVersion)
+		printRow(table, "input", strings.TrimSuffix(origin.Input+", version "+origin.InputVersion, ", version "))
 	}
 	for _, sidecar := range origin.Sidecars {
 		printRow(table, "sidecar", sidecar)

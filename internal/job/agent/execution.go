@@ -219,6 +219,9 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 		extent.Length = min(extent.Length, 1)
 		return nil, shuffle.CopyExtent(e.ctx, e.agent.config.Objects, extent, io.Discard)
 	}
+	if jobplan.IsSheetRow(task) {
+		return e.runSheetRow(output)
+	}
 	first := sandbox.Task{InputURL: jobplan.FormatURL(e.plan, task.Input.BucketId, task.Input.Key)}
 	hasCommands := len(e.plan.Stages[0].Commands) > 0
 	if !hasCommands || !e.streamInput(&first) {
@@ -268,6 +271,9 @@ func copyFile(file sandbox.File, output io.Writer) error {
 func (e *execution) startReduceInput() (io.Reader, *inputcheck.Stream) {
 	task := &e.attempt.task
 	selection := shuffle.StageRange{Plan: e.plan, Stage: task.Stage - 1, Partition: task.Reducer, RowCount: task.UpstreamCount}
+	if task.Group != nil {
+		selection.GroupTask = task
+	}
 	// A partition of several has lines, not files. See compressedOutput.
 	if jobplan.GetPartitionCount(e.plan, selection.Stage) == 1 && e.agent.config.Simulator == nil {
 		selection.Check = e.newStdinCheck()
@@ -320,7 +326,10 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (*jobpb.Fai
 	inputName := cmp.Or(jobplan.GetFileName(e.attempt.task.Input.GetKey()), "input")
 	if e.piece != nil {
 		inputName = e.piece.Name
+	} else if jobplan.IsSheetRow(&e.attempt.task) {
+		inputName = rowStdoutName
 	}
+	next.Variables = jobplan.ListVariables(e.plan, &e.attempt.task)
 	for index, command := range stage.Commands {
 		var intermediate *spool
 		next.Command, next.Stdout, next.Stderr = command, output, &e.stderr
@@ -348,6 +357,8 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (*jobpb.Fai
 		}
 		if e.addReport(&report); index == 0 {
 			e.inputReads = report.InputReads
+		} else if len(next.RowFiles) > 0 {
+			e.inputReads = nil // A later command sees them too.
 		}
 		if err != nil {
 			return nil, err

@@ -53,7 +53,10 @@ export async function renderJobs(credentials, route) {
   ], (job) => job.id), hasOlderJobs && createNote(`These are the newest ${formatCount(maxListedJobCount)} jobs. mobula job ls lists all.`))];
 }
 
-const describeTask = (result) => result.input ?? `phase ${result.phase}, reducer ${result.reducer}`;
+function describeTask({ task, input, variables, phase, reducer, group }) {
+  if (phase !== undefined) return `phase ${phase}, ${group === undefined ? `reducer ${reducer}` : `group ${group}`}`;
+  return [task, input !== task && input, ...Object.entries(variables ?? {}).map(([name, value]) => `${name}=${value}`)].filter(Boolean).join(" ");
+}
 
 // fetchFailurePage returns a page of the failures that match the route's search, and one more if there is a next page.
 async function fetchFailurePage(credentials, { search, page }, id) {
