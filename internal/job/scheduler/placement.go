@@ -228,13 +228,14 @@ func (m *machine) fillWindow(n *node) {
 	if m.sampleCount == 0 && len(n.queue.classes) == 1 {
 		n.window = max(n.window, min(n.pendingCount/blindQueueDivisor, maxBlindWindowPerSlot*n.slotCount))
 	}
-	for n.hasRoom() {
+	minAttemptCount := m.countTasksPerRound(n)
+	for n.window = max(n.window, minAttemptCount); n.hasRoom(); {
 		t := n.queue.peek()
 		if t == nil {
 			return
 		}
 		isPending := t.state == taskPending && slices.Contains(t.holders, n.id)
-		if isPending && !m.isFairShare(n, t) {
+		if isPending && len(n.attempts) >= minAttemptCount && !m.isFairShare(n, t) {
 			return
 		}
 		if n.queue.pop(); isPending {

@@ -16,9 +16,28 @@ const (
 	requestInterval   = time.Second / maxRequestRate
 	// pacingStep separates the flushes that serve waiting nodes.
 	pacingStep = 2 * time.Millisecond
+	// maxTasksPerRoundAndSlot is the agents' own limit of a queue.
+	maxTasksPerRoundAndSlot = 1024
+	// pacedReportDelay keeps a node from answering at once when its window grows. Its next request would only be a poll, and cost a round.
+	pacedReportDelay = 20 * time.Millisecond
 	// drainReportDelay batches the outcomes of a node that will get no further task.
 	drainReportDelay = 75 * time.Millisecond
 )
+
+// getRoundDuration returns the time for one request to each node in use.
+func (m *machine) getRoundDuration() time.Duration {
+	return time.Duration(max(m.sessionCount, len(m.dirty))) * requestInterval
+}
+
+// countTasksPerRound returns how many small inputs keep n busy until its next request, at the stage's mean duration. With fewer, each
+// round would deal only a fair share of the rest, and a job would get slower as nodes are added. See journal/job-critical-path.md.
+func (m *machine) countTasksPerRound(n *node) int {
+	if m.sampleDuration == 0 || len(n.queue.classes) != 1 {
+		return 0
+	}
+	meanDuration := max(1, m.sampleDuration/time.Duration(m.sampleCount))
+	return n.slotCount * min(int(m.getRoundDuration()/meanDuration), maxTasksPerRoundAndSlot)
+}
 
 func (m *machine) markDirty(n *node) {
 	if n.request == nil {
@@ -67,7 +86,9 @@ func (m *machine) takeRequest(n *node) (_ exchange, isNeeded bool) {
 	request.Session, request.RevokedAttempts, n.settledAttempts = n.session, append(request.RevokedAttempts, n.settledAttempts...), nil
 	// An early report only serves to refill the node. Without one, the nodes share the rate.
 	if n.pendingCount == 0 && len(m.unplaced) == 0 && !m.budget.isLimited {
-		request.ReportDelayMs = uint32(max(drainReportDelay, time.Duration(m.sessionCount)*requestInterval).Milliseconds())
+		request.ReportDelayMs = uint32(max(drainReportDelay, m.getRoundDuration()).Milliseconds())
+	} else if m.getRoundDuration() > pacedReportDelay {
+		request.ReportDelayMs = uint32(pacedReportDelay.Milliseconds())
 	}
 	return exchange{n.id, request, opensSession}, true
 }

@@ -84,7 +84,7 @@ func TestLargeClusterNeedsFewRequests(t *testing.T) {
 	}
 	s.runToEnd()
 	t.Logf("%v, %d requests, %d assignments", s.machine.now, s.requestCount, len(s.trace))
-	require.LessOrEqual(t, s.requestCount, 9000)
+	require.LessOrEqual(t, s.requestCount, 6500)
 	require.Less(t, s.machine.now, time.Second)
 }
 
