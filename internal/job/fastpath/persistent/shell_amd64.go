@@ -29,10 +29,11 @@ const (
 func installShellServer(pid int, ptraceKey uint64) (memoryBytes int64, err error) {
 	t := attachTracee(pid, ptraceKey)
 	defer t.memory.Close()
+	// Each fork copies the page table of a mapping that has been written to. That of the linker is short.
+	t.breakpoint = t.registers.Rip
 	t.runToStartupFile()
 	pidAddress := t.findPIDVariable()
 	opening := t.registers
-	t.breakpoint = opening.Rip
 	originalCode := t.readMemory(t.breakpoint, len(breakpointCode))
 	t.writeMemory(t.breakpoint, breakpointCode)
 	size := 2 * uint64(pageBytes)
