@@ -95,13 +95,17 @@ func getTaskName(result *api.TaskResult) taskName {
 	return taskName{input: result.Input}
 }
 
-// callbackWriter marks the errors of the caller's writer.
-type callbackWriter struct{ io.Writer }
+// outputCursor counts the bytes that the caller's writer has taken, and marks its errors.
+type outputCursor struct {
+	output    io.Writer
+	offset    int64
+	hasFailed bool
+}
 
-func (w callbackWriter) Write(data []byte) (int, error) {
-	count, err := w.Writer.Write(data)
-	if err != nil {
-		err = callbackError{err}
+func (c *outputCursor) Write(data []byte) (int, error) {
+	count, err := c.output.Write(data)
+	if c.offset += int64(count); err != nil {
+		c.hasFailed, err = true, callbackError{err}
 	}
 	return count, err
 }
@@ -113,17 +117,37 @@ func (c *Client) WriteJobOutputs(ctx context.Context, id string, output io.Write
 
 // WriteJobOutputsWithJoin is WriteJobOutputs with join in place of the job's mode, unless it is empty.
 func (c *Client) WriteJobOutputsWithJoin(ctx context.Context, id string, join api.JoinMode, output io.Writer) error {
-	var offset int64
+	return c.streamOutputs(ctx, id, join, false, &outputCursor{output: output})
+}
+
+// FollowJobOutputs is WriteJobOutputsWithJoin for a job that may be running. It writes each output of a job without a
+// reduce phase once all earlier tasks have ended. It returns nil only after the job's end, whatever its state.
+func (c *Client) FollowJobOutputs(ctx context.Context, id string, join api.JoinMode, output io.Writer) error {
+	cursor := &outputCursor{output: output}
+	err := c.streamOutputs(ctx, id, join, true, cursor)
+	if cursor.hasFailed || !IsTransient(err) {
+		return err
+	}
+	// A job outlasts an outage that is longer than the retries of one request.
+	if _, err := c.WaitJob(ctx, id, WaitOptions{}); err != nil {
+		return err
+	}
+	return c.streamOutputs(ctx, id, join, false, cursor)
+}
+
+func (c *Client) streamOutputs(ctx context.Context, id string, join api.JoinMode, follows bool, cursor *outputCursor) error {
 	buildQuery := func() url.Values {
-		query := url.Values{"offset": {strconv.FormatInt(offset, 10)}}
+		query := url.Values{"offset": {strconv.FormatInt(cursor.offset, 10)}}
+		if follows {
+			query.Set("follow", "true")
+		}
 		if join != "" {
 			query.Set("join", string(join))
 		}
 		return query
 	}
 	return c.streamJob(ctx, id, "/outputs", buildQuery, func(response *http.Response) (progressed bool, err error) {
-		sum, byteCount, err := copyWithChecksum(callbackWriter{output}, response.Body)
-		offset += byteCount
+		sum, byteCount, err := copyWithChecksum(cursor, response.Body)
 		expected, failure := response.Trailer.Get(api.ChecksumTrailer), response.Trailer.Get(api.ErrorTrailer)
 		switch {
 		case err != nil:

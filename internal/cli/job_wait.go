@@ -56,18 +56,6 @@ func waitForJob(in *invocation, id string) (*api.JobStatus, error) {
 	return status, err
 }
 
-// printOutputs waits for the job and prints the final outputs that it has.
-func printOutputs(in *invocation, id string, join api.JoinMode) error {
-	status, err := waitForJob(in, id)
-	if err != nil {
-		return err
-	}
-	if err := in.client.WriteJobOutputsWithJoin(in.ctx, id, join, in.stdout); err != nil {
-		return fmt.Errorf("outputs of job %s are incomplete: %w", id, err)
-	}
-	return reportOutcome(in, status)
-}
-
 // printStderrSummary shows what successful tasks wrote to stderr, which may be the only sign of a hidden failure.
 func printStderrSummary(output io.Writer, status *api.JobStatus) {
 	summary := status.Stderr

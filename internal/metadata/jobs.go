@@ -159,6 +159,13 @@ func (c *Client) ScanOutputs(ctx context.Context, jobID string, phase, partition
 }
 
 func (c *Client) scanResults(ctx context.Context, request *metadatapb.ScanResults, visit func(page []*metadatapb.TaskResult) error) error {
+	return c.scanResultsFrom(ctx, request, resultPageRowCount, visit)
+}
+
+// scanResultsFrom starts with a page of rowCount rows, and doubles that up to resultPageRowCount.
+func (c *Client) scanResultsFrom(
+	ctx context.Context, request *metadatapb.ScanResults, rowCount int, visit func(page []*metadatapb.TaskResult) error,
+) error {
 	query := &metadatapb.Query{Operation: &metadatapb.Query_ScanResults{ScanResults: request}}
 	// Rows of one task under different output keys would be a caller's bug; they must stay visible.
 	m := newMerger(c, query, (*metadatapb.Answer).GetResults, func(first, second *metadatapb.TaskResult) int {
@@ -168,7 +175,9 @@ func (c *Client) scanResults(ctx context.Context, request *metadatapb.ScanResult
 		return cmp.Or(cmp.Compare(first.OutputBucketId, second.OutputBucketId), cmp.Compare(first.OutputKey, second.OutputKey))
 	})
 	return visitPages(ctx, visit, func(ctx context.Context) ([]*metadatapb.TaskResult, bool, error) {
-		page, err := m.readRows(ctx, resultPageRowCount)
-		return page, len(page) == resultPageRowCount, err
+		page, err := m.readRows(ctx, rowCount)
+		isFull := len(page) == rowCount
+		rowCount = min(2*rowCount, resultPageRowCount)
+		return page, isFull, err
 	})
 }

@@ -176,17 +176,27 @@ func (s *outputStream) Write(data []byte) (int, error) {
 	return s.response.Write(data)
 }
 
+// Flush sends what has been written, before a wait for a running job.
+func (s *outputStream) Flush() error {
+	if !s.begun {
+		return nil
+	}
+	return http.NewResponseController(s.response).Flush()
+}
+
 func (h *handler) streamOutputs(c *call) error {
 	offset, err := c.parseOffset("offset")
 	if err != nil {
 		return err
 	}
-	stream := &outputStream{response: c.response}
-	output := bufio.NewWriterSize(stream, streamBufferBytes)
-	err = h.jobs.WriteOutputs(c.Context(), c.user, c.PathValue("id"), api.JoinMode(c.URL.Query().Get("join")), offset, output)
-	if flushErr := output.Flush(); err == nil {
-		err = flushErr
+	writeOutputs := h.jobs.WriteOutputs
+	if follows, err := c.parseBoolean("follow"); err != nil {
+		return err
+	} else if follows {
+		writeOutputs = h.jobs.FollowOutputs
 	}
+	stream := &outputStream{response: c.response}
+	err = writeOutputs(c.Context(), c.user, c.PathValue("id"), api.JoinMode(c.URL.Query().Get("join")), offset, stream)
 	if err != nil && !stream.begun {
 		return err
 	}

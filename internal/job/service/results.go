@@ -150,23 +150,35 @@ func (s *Service) WriteOutputs(
 	switch {
 	case err != nil:
 		return err
-	case offset < 0:
-		return rpc.Errorf(rpc.Invalid, "offset %d is negative", offset)
 	case !job.HasEnded(record):
 		return rpc.Errorf(rpc.Conflict, "job %s is still %s", id, stateNames[record.State])
 	case !hasStarted(record):
 		return nil
 	}
-	plan := record.Plan
-	if err := setJoinMode(plan, join); err != nil {
+	stage := uint32(len(record.Plan.Stages) - 1)
+	selection := shuffle.StageRange{Plan: record.Plan, Stage: stage, RowCount: CountTasks(record, stage), Offset: offset}
+	selection.WithdrawnTaskHashes = record.WithdrawnTaskHashes
+	return explainOutputError(record, s.copyOutputs(ctx, user, selection, join, output))
+}
+
+func (s *Service) copyOutputs(
+	ctx context.Context, user *clusterpb.User, selection shuffle.StageRange, join api.JoinMode, output io.Writer,
+) error {
+	if selection.Offset < 0 {
+		return rpc.Errorf(rpc.Invalid, "offset %d is negative", selection.Offset)
+	}
+	if err := cmp.Or(setJoinMode(selection.Plan, join), s.authorizeOutputs(ctx, user, selection.Plan)); err != nil {
 		return err
 	}
-	if err := s.objects.Authorize(ctx, user, plan.OutputBucket, jobplan.GetOutputRoot(plan), cluster.PermissionRead); err != nil {
-		return err
-	}
-	stage := uint32(len(plan.Stages) - 1)
-	selection := shuffle.StageRange{Plan: plan, Stage: stage, RowCount: CountTasks(record, stage), Offset: offset, WithdrawnTaskHashes: record.WithdrawnTaskHashes}
-	err = shuffle.CopyStageOutputs(ctx, s.objects, selection, output)
+	return shuffle.CopyStageOutputs(ctx, s.objects, selection, output)
+}
+
+func (s *Service) authorizeOutputs(ctx context.Context, user *clusterpb.User, plan *jobpb.Plan) error {
+	return s.objects.Authorize(ctx, user, plan.OutputBucket, jobplan.GetOutputRoot(plan), cluster.PermissionRead)
+}
+
+// explainOutputError takes the result of copyOutputs, and the latest record.
+func explainOutputError(record *jobpb.Record, err error) error {
 	if errors.Is(err, shuffle.ErrUnavailable) || errors.Is(err, shuffle.ErrAmbiguousJoin) {
 		return rpc.Errorf(rpc.Conflict, "%w", err)
 	}

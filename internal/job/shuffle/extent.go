@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -24,8 +23,11 @@ const (
 	// A batch of small extents is fetched with one call to each node.
 	maxBatchExtentCount = 16384
 	maxBatchSize        = 8 << 20
-	readAheadBatchCount = 4
-	outputBufferSize    = 256 << 10
+	// A batch waits for the slowest of its nodes, so each nodesPerBatch storage nodes add a batch to the read-ahead.
+	minReadAheadCount, maxReadAheadCount, nodesPerBatch = 4, 12, 48
+	// A larger extent is streamed when its turn has come.
+	maxPrefetchedSize = 8 << 20
+	outputBufferSize  = 256 << 10
 )
 
 // ErrUnavailable means that stored bytes are definitively gone: every copy is absent or
@@ -140,55 +142,84 @@ func CopyExtentWithinSite(ctx context.Context, objects *object.Service, extent E
 	return CopyExtent(ctx, objects, extent, output)
 }
 
-// extentBatch is consecutive extents. data[i] stays nil where extent i is large or its fetch failed.
+// extentBatch is consecutive extents. data[i] stays nil where extent i is not prefetched or its fetch failed.
 type extentBatch struct {
 	extents []Extent
 	size    int64
 	data    [][]byte
 	fetched chan struct{}
+	// isFlushed is set if the next batch may be long in coming.
+	isFlushed bool
 }
 
-// copyExtents writes the concatenation of the extents that list passes to emit, without its first skipSize bytes.
+// extentSink receives the extents of copyExtents.
+type extentSink struct {
+	ctx     context.Context
+	objects *object.Service
+	batches chan *extentBatch
+	batch   *extentBatch
+}
+
+func (s *extentSink) addExtent(extent Extent) error {
+	if extent.Length == 0 {
+		return nil
+	}
+	// One call to a node may ask for at most blob.MaxRangesBytes, which is above this batch's small extents.
+	s.batch.extents, s.batch.size = append(s.batch.extents, extent), s.batch.size+min(extent.Length, maxPrefetchedSize)
+	if len(s.batch.extents) < maxBatchExtentCount && s.batch.size < maxBatchSize {
+		return nil
+	}
+	return s.startBatch(false)
+}
+
+func (s *extentSink) startBatch(isFlushed bool) error {
+	full := s.batch
+	s.batch, full.fetched, full.isFlushed = &extentBatch{}, make(chan struct{}), isFlushed
+	select {
+	case s.batches <- full:
+		go full.fetch(s.ctx, s.objects)
+		return nil
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+}
+
+// flushOutput also flushes an output that has a buffer of its own.
+func flushOutput(buffered *bufio.Writer, output io.Writer) error {
+	err := buffered.Flush()
+	if flusher, hasBuffer := output.(interface{ Flush() error }); hasBuffer && err == nil {
+		return flusher.Flush()
+	}
+	return err
+}
+
+// copyExtents writes the concatenation of the extents that list adds, without its first skipSize bytes.
 // Listing, fetching and writing overlap, in bounded memory.
-func copyExtents(ctx context.Context, objects *object.Service, list func(ctx context.Context, emit func(Extent) error) error, skipSize int64, output io.Writer) error {
+func copyExtents(
+	ctx context.Context, objects *object.Service, list func(context.Context, *extentSink) error,
+	skipSize int64, output io.Writer,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
-	batches := make(chan *extentBatch, readAheadBatchCount)
+	nodeCount := len(objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))
+	batches := make(chan *extentBatch, min(minReadAheadCount+nodeCount/nodesPerBatch, maxReadAheadCount))
 	group.Go(func() error {
 		defer close(batches)
-		batch := &extentBatch{}
-		startBatch := func() error {
-			full := batch
-			batch, full.fetched = &extentBatch{}, make(chan struct{})
-			select {
-			case batches <- full:
-				go full.fetch(ctx, objects)
-				return nil
-			case <-ctx.Done():
-				return ctx.Err()
-			}
-		}
-		err := list(ctx, func(extent Extent) error {
-			if extent.Length == 0 {
-				return nil
-			}
-			batch.extents = append(batch.extents, extent)
-			batch.size += min(extent.Length, blob.MaxSmallSize)
-			if len(batch.extents) < maxBatchExtentCount && batch.size < maxBatchSize {
-				return nil
-			}
-			return startBatch()
-		})
-		if err != nil {
+		sink := &extentSink{ctx, objects, batches, &extentBatch{}}
+		if err := list(ctx, sink); err != nil {
 			return err
 		}
-		return startBatch()
+		return sink.startBatch(false)
 	})
 	group.Go(func() error {
 		buffered := bufio.NewWriterSize(output, outputBufferSize)
 		skipping := &skipWriter{output: buffered, remainingSize: skipSize}
 		for batch := range batches {
 			<-batch.fetched
-			if err := batch.writeTo(ctx, objects, skipping); err != nil {
+			err := batch.writeTo(ctx, objects, skipping)
+			if err == nil && batch.isFlushed {
+				err = flushOutput(buffered, output)
+			}
+			if err != nil {
 				return err
 			}
 		}
@@ -242,59 +273,6 @@ func writeExtent(ctx context.Context, objects *object.Service, extent Extent, da
 	}
 	_, err := output.Write(data)
 	return err
-}
-
-// fetch reads the small extents from their nearest copies, and those that failed from their second nearest.
-func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
-	defer close(b.fetched)
-	b.data = make([][]byte, len(b.extents))
-	distances := NewNodeDistances(objects)
-	type nodeRequest struct {
-		indexes []int
-		ranges  []blob.Range
-	}
-	for index, extent := range b.extents {
-		if !extent.Blob.IsInline() {
-			continue
-		}
-		if data, err := blob.ReadInline(extent.Blob); err == nil {
-			b.data[index] = data[extent.Offset:][:extent.Length]
-		}
-	}
-	attempted := make([]*blobpb.Copy, len(b.extents))
-	for range 2 {
-		requests := map[uint32]*nodeRequest{}
-		for index, extent := range b.extents {
-			if b.data[index] != nil || extent.Length > blob.MaxSmallSize {
-				continue
-			}
-			nearest := distances.chooseCopy(extent.Blob, attempted[index])
-			if nearest == nil {
-				continue
-			}
-			attempted[index] = nearest
-			request := requests[nearest.Node]
-			if request == nil {
-				request = &nodeRequest{}
-				requests[nearest.Node] = request
-			}
-			request.indexes = append(request.indexes, index)
-			request.ranges = append(request.ranges, blob.Range{ID: nearest.Id, Offset: extent.Offset, Length: extent.Length, Checksum: extent.Checksum})
-		}
-		var calls sync.WaitGroup
-		for node, request := range requests {
-			calls.Go(func() {
-				// CopyExtent reports the error of an extent that stays unread.
-				results, _ := objects.Blobs.ReadRanges(ctx, rpc.NodeID(node), request.ranges)
-				for position, result := range results {
-					if result.Err == nil && int64(len(result.Data)) == request.ranges[position].Length {
-						b.data[request.indexes[position]] = result.Data
-					}
-				}
-			})
-		}
-		calls.Wait()
-	}
 }
 
 // nodeDistances ranks nodes as sources of reads. It caches each distance, so that the order is stable when a node's liveness changes.

@@ -113,6 +113,8 @@ type StageRange struct {
 	WithdrawnTaskHashes []uint64
 	// GroupTask, unless nil, selects the outputs of its group.
 	GroupTask *jobpb.Task
+	// ScanRows, unless nil, lists the rows of a final stage and checks their number. It visits no rows to flush the output.
+	ScanRows func(ctx context.Context, visit func([]*metadatapb.TaskResult) error) error
 	// Check, unless nil, gets each output before it is written.
 	Check *inputcheck.Stream
 }
@@ -130,13 +132,15 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 	if joiner != nil {
 		skipSize, joinedSkipSize = 0, selection.Offset
 	}
-	return copyExtents(ctx, objects, func(ctx context.Context, emit func(Extent) error) error {
+	return copyExtents(ctx, objects, func(ctx context.Context, sink *extentSink) error {
 		var rowCount int64
 		scanOutputs := func(ctx context.Context, visit func([]*metadatapb.TaskResult) error) error {
 			return objects.Metadata.ScanOutputs(ctx, selection.Plan.Id, selection.Stage, selection.Partition, visit)
 		}
 		emitRows := func(rows []*metadatapb.TaskResult) error {
-			rowCount += int64(len(rows))
+			if rowCount += int64(len(rows)); len(rows) == 0 {
+				return sink.startBatch(true)
+			}
 			extents, err := selection.listExtents(ctx, objects.Metadata, rows)
 			if err != nil {
 				return err
@@ -145,7 +149,7 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 				skipped := min(skipSize, extent.Length)
 				skipSize, extent.Offset, extent.Length = skipSize-skipped, extent.Offset+skipped, extent.Length-skipped
 				extent.joiner, extent.check = joiner, selection.Check
-				if err := emit(extent); err != nil {
+				if err := sink.addExtent(extent); err != nil {
 					return err
 				}
 			}
@@ -153,6 +157,9 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 		}
 		if selection.GroupTask != nil {
 			return ScanUpstreamRows(ctx, objects.Metadata, selection.Plan, selection.GroupTask, emitRows)
+		}
+		if selection.ScanRows != nil {
+			return selection.ScanRows(ctx, emitRows)
 		}
 		err := metadata.ScanWithTimeout(ctx, job.RequestTimeout, scanOutputs, emitRows)
 		if err == nil && jobplan.GetPartitionCount(selection.Plan, selection.Stage) > 1 {

@@ -44,6 +44,9 @@ func (q *queryRun) scanResults(request *metadatapb.ScanResults) {
 		return
 	}
 	merge := resultMerge{queryRun: q, request: request, afterTask: cursor.AfterTask}
+	if cursor.AfterTask == nil && len(request.AfterTask) > 0 {
+		merge.afterTask = request.AfterTask // No cursor lists the open rows, so the first page reads all earlier ones.
+	}
 	prefix := makeResultKey(request.JobId, request.Phase, nil)
 	for _, firstTask := range cursor.OpenRows {
 		// A row is absent once the job has been removed.
@@ -78,7 +81,9 @@ func (m *resultMerge) addRow(key, value []byte) {
 	row := metadatapb.ResultRow{Results: m.rowResults[:0]}
 	defer func() { m.rowResults = row.Results }()
 	if m.recordDecodeError(key, row.UnmarshalVTUnsafe(value)); len(row.Results) == 0 {
-		m.addCandidate(resultCandidate{task: decodeRow[metadatapb.TaskResult](&m.rowReader, key, value).Task, encoded: bytes.Clone(value)})
+		if task := decodeRow[metadatapb.TaskResult](&m.rowReader, key, value).Task; bytes.Compare(task, m.afterTask) > 0 {
+			m.addCandidate(resultCandidate{task: task, encoded: bytes.Clone(value)})
+		}
 		return
 	}
 	getTask := func(position int) []byte { return metadatapb.PeekResultTask(row.Results[position]) }
