@@ -3,6 +3,8 @@ package shard
 import (
 	"crypto/md5"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -13,6 +15,7 @@ import (
 )
 
 // BenchmarkApplyChurn applies one shard's share of 15,000 staged PUTs a second to a database with the product's options.
+// Every fifth replaces an object, and all have invocation IDs, as those of SDKs do.
 // 90% of the objects are deleted after 30 s, and their garbage is collected each second. An operation is one PUT with all
 // that follows from it, compactions included. -benchtime 280000x is five minutes of that load.
 func BenchmarkApplyChurn(b *testing.B) {
@@ -34,6 +37,8 @@ func BenchmarkApplyChurn(b *testing.B) {
 	r.restartMachine()
 
 	var index uint64
+	var clockS int64
+	random := rand.New(rand.NewPCG(1, 2))
 	var sequences [writerCount + 2]uint64
 	var staged [writerCount + 2][]uint64
 	applyMutations := func(writer uint64, mutations []*metadatapb.Mutation) {
@@ -45,6 +50,11 @@ func BenchmarkApplyChurn(b *testing.B) {
 		for position, mutation := range mutations {
 			sequences[writer]++
 			mutation.Writer, mutation.Sequence, mutation.Bucket = writer, sequences[writer], &metadatapb.BucketRef{Id: testBucketID, Generation: 1}
+			if mutation.GetAcknowledgeGarbage() == nil {
+				mutation.Attempt = &metadatapb.Attempt{
+					InvocationId: random.Uint64(), Number: 1, SignedUnixS: startUnixS + clockS, DeadlineMs: math.MaxInt64,
+				}
+			}
 			if isStaged(mutation) {
 				staged[writer] = append(staged[writer], mutation.Sequence)
 			}
@@ -59,10 +69,15 @@ func BenchmarkApplyChurn(b *testing.B) {
 	formatKey := func(number int) string { return fmt.Sprintf("runs/%016x", uint64(number)*0x9e3779b97f4a7c15) }
 
 	start := readCPUTime(b)
+	rowCount := 0
 	var puts, deletes []*metadatapb.Mutation
 	for number := range b.N {
 		writer := uint64(1 + number/putsPerCommand%writerCount)
-		object := newObject(writer, sequences[writer]+uint64(len(puts))+1, formatKey(number))
+		key := formatKey(number)
+		if number%5 == 4 {
+			key = formatKey(number - random.IntN(min(number, lifetimePutCount)))
+		}
+		object := newObject(writer, sequences[writer]+uint64(len(puts))+1, key)
 		digest := md5.Sum([]byte(object.Key))
 		object.Md5, object.Blob.Copies[0].Node, object.Blob.Copies[1].Node = digest[:], uint32(1+number%3), uint32(4+number%3)
 		put := &metadatapb.PutObject{Object: object, Incarnations: []uint64{1, 1}}
@@ -78,6 +93,7 @@ func BenchmarkApplyChurn(b *testing.B) {
 			}
 		}
 		if number%(putsPerSecond/batchesPerSecond) == 0 {
+			rowCount += int(r.batch.Count())
 			r.commitBatch()
 			r.machine.Publish(index)
 			for filter, cursor := r.machine.GetPublished().IncompleteFilter, []byte{}; filter != nil && cursor != nil; {
@@ -86,9 +102,14 @@ func BenchmarkApplyChurn(b *testing.B) {
 			}
 		}
 		if number%putsPerSecond == 0 {
-			request := &metadatapb.CopyList{}
-			reader := rowReader{reader: database}
-			reader.scanPrefix([]byte{tableGarbage}, func(key, _ []byte) { request.Copies = append(request.Copies, parseCopyKey(testShard, key)) })
+			index, clockS = index+1, clockS+1
+			clock := &metadatapb.ClockReading{TimeMs: clockS * 1000, UnixS: startUnixS + clockS}
+			_, err := r.machine.Apply(r.batch, index, encodeMessage(b, &metadatapb.Command{Version: FormatVersion, Clock: clock}))
+			require.NoError(b, err)
+			nodes := &metadatapb.NodeList{Nodes: []uint32{1, 2, 3, 4, 5, 6}}
+			answer, err := RunQuery(database, &metadatapb.Query{Operation: &metadatapb.Query_ScanGarbage{ScanGarbage: nodes}})
+			require.NoError(b, err)
+			request := &metadatapb.CopyList{Copies: answer.Copies}
 			applyMutations(writerCount+1, []*metadatapb.Mutation{{Operation: &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: request}}})
 		}
 		if number%checkpointPutCount == 0 {
@@ -96,6 +117,7 @@ func BenchmarkApplyChurn(b *testing.B) {
 		}
 	}
 	b.ReportMetric(float64((readCPUTime(b)-start).Microseconds())/float64(b.N), "cpu-µs/op")
+	b.ReportMetric(float64(rowCount)/float64(b.N), "rows/op")
 	total := database.Metrics().Total()
 	b.ReportMetric(float64(total.TableBytesFlushed+total.TableBytesCompacted)/float64(b.N), "table-bytes/op")
 }
