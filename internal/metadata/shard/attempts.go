@@ -235,7 +235,14 @@ func (m *Machine) findEarlierVersion(mutation *metadatapb.Mutation) (outcome *me
 		return nil, false
 	}
 	bucketID := mutation.Bucket.GetId()
-	versions := []*metadatapb.Object{getRow[metadatapb.Object](&m.rowReader, makeKey(tableObject, bucketID, key))}
+	var versions []*metadatapb.Object
+	rowKey := makeKey(tableObject, bucketID, key)
+	m.visitValue(rowKey, func(value []byte) {
+		// invocation_id is a fixed64, so a row without these bytes need not be decoded.
+		if bytes.Contains(value, binary.LittleEndian.AppendUint64(make([]byte, 0, 8), mutation.Attempt.InvocationId)) {
+			versions = append(versions, decodeRow[metadatapb.Object](&m.rowReader, rowKey, value))
+		}
+	})
 	// Only the noncurrent versions of format version 2 have no fence.
 	if m.getBucket(bucketID, false).LastOrdinal > 0 && mutation.Attempt.Number > 1 {
 		versions = append(versions, m.listHistory(bucketID, key, math.MaxUint64, maxSearchedVersionCount)...)

@@ -156,7 +156,7 @@ func NewMachine(shard uint32) *Machine {
 
 // Load rebuilds the in-memory state from reader.
 func (m *Machine) Load(reader pebble.Reader) error {
-	m.rowReader = rowReader{reader: reader, filters: new(keyFilters)}
+	m.rowReader = rowReader{reader: reader, filters: new(keyFilters), objects: newObjectCache()}
 	m.cache, m.dirtyRows = map[string]*cachedRow{}, nil
 	m.header = getRow[metadatapb.Header](&m.rowReader, []byte{tableHeader})
 	if m.header != nil && m.err == nil {
@@ -288,6 +288,7 @@ func (m *Machine) putRow(key []byte, value row) {
 		m.recordObjectWrite(key)
 	}
 	m.filters.addKey(key)
+	m.objects.removeRow(key)
 	operation := m.batch.SetDeferred(len(key), value.SizeVT())
 	copy(operation.Key, key)
 	_, err := value.MarshalToSizedBufferVT(operation.Value)
@@ -297,10 +298,14 @@ func (m *Machine) putRow(key []byte, value row) {
 
 func (m *Machine) putValue(key, value []byte) {
 	m.filters.addKey(key)
+	m.objects.removeRow(key)
 	m.recordError(m.batch.Set(key, value, nil))
 }
 
-func (m *Machine) deleteRow(key []byte) { m.recordError(m.batch.Delete(key, nil)) }
+func (m *Machine) deleteRow(key []byte) {
+	m.objects.removeRow(key)
+	m.recordError(m.batch.Delete(key, nil))
+}
 
 func (m *Machine) deleteRows(prefix []byte) {
 	m.recordError(m.batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))

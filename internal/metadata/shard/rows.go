@@ -22,8 +22,9 @@ type row interface {
 type rowReader struct {
 	reader pebble.Reader
 	err    error
-	// filters is set for a Machine only.
+	// filters and objects are set for a Machine only.
 	filters *keyFilters
+	objects *objectCache
 }
 
 func (r *rowReader) recordError(err error) {
@@ -44,6 +45,11 @@ func (r *rowReader) visitValue(key []byte, visit func(value []byte)) bool {
 	if r.filters.isAbsent(key) {
 		return false
 	}
+	slot, isHit := r.objects.findSlot(key)
+	if isHit {
+		visit(slot.value)
+		return r.err == nil
+	}
 	value, closer, err := r.reader.Get(key)
 	if err != nil {
 		if !errors.Is(err, pebble.ErrNotFound) {
@@ -51,6 +57,7 @@ func (r *rowReader) visitValue(key []byte, visit func(value []byte)) bool {
 		}
 		return false
 	}
+	slot.storeRow(key, value)
 	visit(value)
 	r.recordError(closer.Close())
 	return r.err == nil
