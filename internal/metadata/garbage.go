@@ -21,7 +21,7 @@ func (c *Client) confirmBothSites(ctx context.Context, shardID uint32) error {
 	return err
 }
 
-// ScanGarbage streams the copies on nodes that a shard has queued for deletion, in order of node.
+// ScanGarbage streams the copies on nodes that a shard has queued for deletion.
 // They can never be referenced again. It needs both sites unless the queue is empty.
 func (c *Client) ScanGarbage(ctx context.Context, shardID uint32, nodes []rpc.NodeID, visit func(page []*blobpb.Copy) error) error {
 	return scanShard(ctx, c, shardID, newGarbageQuery(nodes), (*metadatapb.Answer).GetCopies, func(page []*blobpb.Copy) error {
@@ -56,13 +56,16 @@ func newGarbageQuery(nodes []rpc.NodeID) *metadatapb.Query {
 	return &metadatapb.Query{Operation: &metadatapb.Query_ScanGarbage{ScanGarbage: list}}
 }
 
-// AcknowledgeGarbage removes deleted copies from a shard's queue. It is idempotent.
+// AcknowledgeGarbage removes deleted copies from a shard's queue. It is idempotent, and cheapest in the order of the scan.
 func (c *Client) AcknowledgeGarbage(ctx context.Context, shardID uint32, copies []*blobpb.Copy) error {
-	return forEachChunk(ctx, copies, maxAcknowledgedCopyCount, func(ctx context.Context, chunk []*blobpb.Copy) error {
+	for chunk := range slices.Chunk(copies, maxAcknowledgedCopyCount) {
 		acknowledgement := &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: &metadatapb.CopyList{Copies: chunk}}
-		_, err := c.applyToShard(withRowCost(ctx, credit.Maintenance, len(chunk)), shardID, &metadatapb.Mutation{Operation: acknowledgement}, directMajority)
-		return err
-	})
+		ctx := withRowCost(ctx, credit.Maintenance, len(chunk))
+		if _, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: acknowledgement}, directMajority); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ClassifyCopies returns the status of each copy, whatever its shard. Only an unreferenceable copy may be

@@ -1470,6 +1470,69 @@ func (x *PendingList) GetWrites() []*PendingWrite {
 	return nil
 }
 
+// GarbageLog is the one row that describes a shard's garbage log. A position counts the copies that were ever appended.
+type GarbageLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The position of the first copy that is still queued, and the one after the last.
+	Start uint64 `protobuf:"varint,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   uint64 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	// The last chunk, while it is not full.
+	OpenChunk     []byte `protobuf:"bytes,3,opt,name=open_chunk,json=openChunk,proto3" json:"open_chunk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GarbageLog) Reset() {
+	*x = GarbageLog{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageLog) ProtoMessage() {}
+
+func (x *GarbageLog) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageLog.ProtoReflect.Descriptor instead.
+func (*GarbageLog) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *GarbageLog) GetStart() uint64 {
+	if x != nil {
+		return x.Start
+	}
+	return 0
+}
+
+func (x *GarbageLog) GetEnd() uint64 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
+func (x *GarbageLog) GetOpenChunk() []byte {
+	if x != nil {
+		return x.OpenChunk
+	}
+	return nil
+}
+
 var File_internal_metadata_metadatapb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
@@ -1594,7 +1657,13 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\bexecuted\x18\a \x01(\bR\bexecuted\x12\x1a\n" +
 	"\brestored\x18\b \x01(\bR\brestored\"D\n" +
 	"\vPendingList\x125\n" +
-	"\x06writes\x18\x01 \x03(\v2\x1d.mobula.metadata.PendingWriteR\x06writes*\x91\x01\n" +
+	"\x06writes\x18\x01 \x03(\v2\x1d.mobula.metadata.PendingWriteR\x06writes\"S\n" +
+	"\n" +
+	"GarbageLog\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\x04R\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\x04R\x03end\x12\x1d\n" +
+	"\n" +
+	"open_chunk\x18\x03 \x01(\fR\topenChunk*\x91\x01\n" +
 	"\bPinState\x12\x17\n" +
 	"\x13PIN_STATE_PREPARING\x10\x00\x12\x14\n" +
 	"\x10PIN_STATE_QUEUED\x10\x01\x12\x12\n" +
@@ -1616,7 +1685,7 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(PinState)(0),               // 0: mobula.metadata.PinState
 	(*Header)(nil),              // 1: mobula.metadata.Header
@@ -1636,35 +1705,36 @@ var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(*RetainedList)(nil),        // 15: mobula.metadata.RetainedList
 	(*PendingWrite)(nil),        // 16: mobula.metadata.PendingWrite
 	(*PendingList)(nil),         // 17: mobula.metadata.PendingList
-	(*Outcome)(nil),             // 18: mobula.metadata.Outcome
-	(*UnidentifiedRequest)(nil), // 19: mobula.metadata.UnidentifiedRequest
-	(*Progress)(nil),            // 20: mobula.metadata.Progress
-	(*PhaseCount)(nil),          // 21: mobula.metadata.PhaseCount
-	(*StagedFile)(nil),          // 22: mobula.metadata.StagedFile
-	(*OutputNaming)(nil),        // 23: mobula.metadata.OutputNaming
-	(*Selector)(nil),            // 24: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 25: mobula.metadata.SuffixRule
-	(*Object)(nil),              // 26: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),      // 27: mobula.blob.WriteID
-	(*Mutation)(nil),            // 28: mobula.metadata.Mutation
+	(*GarbageLog)(nil),          // 18: mobula.metadata.GarbageLog
+	(*Outcome)(nil),             // 19: mobula.metadata.Outcome
+	(*UnidentifiedRequest)(nil), // 20: mobula.metadata.UnidentifiedRequest
+	(*Progress)(nil),            // 21: mobula.metadata.Progress
+	(*PhaseCount)(nil),          // 22: mobula.metadata.PhaseCount
+	(*StagedFile)(nil),          // 23: mobula.metadata.StagedFile
+	(*OutputNaming)(nil),        // 24: mobula.metadata.OutputNaming
+	(*Selector)(nil),            // 25: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 26: mobula.metadata.SuffixRule
+	(*Object)(nil),              // 27: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),      // 28: mobula.blob.WriteID
+	(*Mutation)(nil),            // 29: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	2,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
-	18, // 1: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
+	19, // 1: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
 	4,  // 2: mobula.metadata.Fence.fingerprint:type_name -> mobula.metadata.FingerprintState
-	19, // 3: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
-	20, // 4: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	21, // 5: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	22, // 6: mobula.metadata.Reservation.file:type_name -> mobula.metadata.StagedFile
-	23, // 7: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
+	20, // 3: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
+	21, // 4: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	22, // 5: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	23, // 6: mobula.metadata.Reservation.file:type_name -> mobula.metadata.StagedFile
+	24, // 7: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
 	0,  // 8: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	24, // 9: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	25, // 9: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
 	11, // 10: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	25, // 11: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	26, // 12: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	27, // 13: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	27, // 14: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	28, // 15: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	26, // 11: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	27, // 12: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	28, // 13: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	28, // 14: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	29, // 15: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
 	16, // 16: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
@@ -1686,7 +1756,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,9 +125,9 @@ func TestFencedAttemptIsNotStagedAndFreesItsCopies(t *testing.T) {
 	f := newAttemptFixture(t)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(2)))
 	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(newAttempt(1), 1, 1))
-	require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
+	require.Empty(t, f.listGarbage())
 	require.Equal(t, metadatapb.Code_CODE_ALREADY_APPLIED, f.sendPut(newAttempt(1)))
-	require.Len(t, f.dumpRows(tableGarbage, tableGarbage), 2)
+	require.Len(t, f.listGarbage(), 2)
 	require.Equal(t, metadatapb.Code_CODE_INVALID, f.sendPut(newAttempt(3), 1, 1))
 	require.EqualValues(t, 1, f.getCurrentSequence())
 }
@@ -224,7 +224,7 @@ func TestAbortKeepsThePredecessorOfAnOverwriteStagedByVersion2(t *testing.T) {
 	f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
 	require.EqualValues(t, 1, f.getCurrentSequence())
 	require.Empty(t, f.dumpRows(tablePending, tablePending))
-	require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
+	require.Empty(t, f.listGarbage())
 }
 
 // restoreStagedOverwrite restores an overwrite that version 2 has staged with sequence 2, and returns its blob.
@@ -251,7 +251,7 @@ func TestProbeDoesNotAbortARestoredOverwrite(t *testing.T) {
 		f.sendCommand(&metadatapb.Command{Resolutions: []*metadatapb.Resolution{
 			{Writer: testWriter, Sequence: 2, Verdict: metadatapb.Verdict_VERDICT_ABORT, Probed: stored.Copies},
 		}})
-		require.Empty(t, f.dumpRows(tableGarbage, tableGarbage))
+		require.Empty(t, f.listGarbage())
 		f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
 		require.EqualValues(t, 2, f.getCurrentSequence())
 	}

@@ -114,7 +114,7 @@ func TestBackupRetainsOnlyWhatItLists(t *testing.T) {
 
 	f.changeRecovery(&metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_ReleaseBackup{ReleaseBackup: 1}})
 	require.Empty(t, f.listLinkedBlobs())
-	require.Len(t, f.dumpRows(tableGarbage, tableGarbage), 2*10)
+	require.Len(t, f.listGarbage(), 2*10)
 }
 
 func TestBackupRetainsAVersionThatBecameCurrentAgain(t *testing.T) {

@@ -93,7 +93,7 @@ func TestRowsOfDeletionDoNotGrowWithPins(t *testing.T) {
 	}
 	w.runCleanup(w.index)
 	require.Zero(t, w.getBucketState().RetainedCount)
-	require.Len(t, w.dumpRows(tableGarbage, tableGarbage), 2*keyCount)
+	require.Len(t, w.listGarbage(), 2*keyCount)
 }
 
 // The glob matches none of the keys, and so only a shard that has not evaluated it retains them.
@@ -165,7 +165,7 @@ func TestRowsOfAbortedUploadsAreBounded(t *testing.T) {
 	require.Equal(t, uploadCount-1, w.runCleanup(w.index))
 	require.Zero(t, w.getBucketState().PartCount)
 	require.Empty(t, w.dumpRows(tableRemovedUpload, tableRemovedUpload))
-	require.Len(t, w.dumpRows(tableGarbage, tableGarbage), 2*uploadCount*partCount)
+	require.Len(t, w.listGarbage(), 2*uploadCount*partCount)
 }
 
 func TestHoldsAndWaitersAreBounded(t *testing.T) {

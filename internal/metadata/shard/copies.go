@@ -35,12 +35,6 @@ func (m *Machine) unlinkCopies(copies []*blobpb.Copy) {
 	m.queueGarbage(copies)
 }
 
-func (m *Machine) queueGarbage(copies []*blobpb.Copy) {
-	for _, blobCopy := range copies {
-		m.putValue(makeCopyKey(tableGarbage, blobCopy), nil)
-	}
-}
-
 // decodeOwner decodes a row that owns a blob. The record's Blob is part of the returned row.
 func (r *rowReader) decodeOwner(key, value []byte) (*metadatapb.BlobRecord, row) {
 	record := &metadatapb.BlobRecord{BucketId: parseNumber(key)}

@@ -25,6 +25,7 @@ const (
 	tableCompletionExpiry = 'f'
 	tableCopy             = 'c'
 	tableGarbage          = 'g'
+	tableGarbageLog       = 'Q'
 	tablePin              = 's'
 	tablePinKey           = 'k'
 	tablePinRetained      = 'l'

@@ -42,7 +42,9 @@
 //	e bucket <key> <upload>        Object, as a completion committed it
 //	f time (key in e)              empty: the order in which completions expire
 //	c node writer sequence         the key in o, n, p, z or B that owns this copy
-//	g node writer sequence         empty: the copy awaits deletion
+//	Q                              GarbageLog
+//	Q position                     a chunk of the garbage log: keys of the form of g
+//	g node writer sequence         empty: the copy awaits deletion, and is not in the log
 //	s snapshot                     Pin
 //	k pin bucket key               a named key: 1 if it is for lookup only, else 0
 //	m bucket <key> index           SupersededVersion, by the index that superseded it

@@ -150,9 +150,7 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 	case *metadatapb.Mutation_ChangeCopy:
 		return m.changeCopy(operation.ChangeCopy, m.getNewCopies(mutation))
 	case *metadatapb.Mutation_AcknowledgeGarbage:
-		for _, blobCopy := range operation.AcknowledgeGarbage.Copies {
-			m.deleteRow(makeCopyKey(tableGarbage, blobCopy))
-		}
+		m.acknowledgeGarbage(operation.AcknowledgeGarbage.Copies)
 	case *metadatapb.Mutation_ExpireWriter:
 		m.expireWriter(operation.ExpireWriter)
 	case *metadatapb.Mutation_ExpireUnregisteredWriter:

@@ -20,23 +20,12 @@ func (q *queryRun) scanCopies(node uint32) {
 	})
 }
 
-func (q *queryRun) scanGarbage(nodes []uint32) {
-	for _, node := range nodes {
-		q.scanPrefixPage(makeNodeKey(tableGarbage, node), func(key, _ []byte) {
-			q.answer.Copies = append(q.answer.Copies, parseCopyKey(q.query.Shard, key))
-		})
-		if q.answer.Cursor != nil {
-			return
-		}
-	}
-}
-
 func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 	type writerState struct {
 		writer  *metadatapb.Writer
 		expired bool
 	}
-	// Nearly every copy is referenced or queued, and a scan of the pending table passes each deleted version of its rows in the memtable.
+	// Nearly every copy is referenced, and a scan of the pending table passes each deleted version of its rows in the memtable.
 	writers, getPendingCopies := map[uint64]writerState{}, sync.OnceValue(q.collectPendingCopies)
 	for _, blobCopy := range copies {
 		id := blobCopy.Id
@@ -55,7 +44,7 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 		if key := makeCopyKey(tableCopy, blobCopy); q.hasRow(key) {
 			status = metadatapb.CopyStatus_COPY_STATUS_REFERENCED
 		} else if (state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark()) &&
-			(q.hasRow(makeCopyKey(tableGarbage, blobCopy)) || !getPendingCopies()[string(key)]) {
+			!getPendingCopies()[string(key)] {
 			status = metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE
 		}
 		q.answer.CopyStatuses = append(q.answer.CopyStatuses, status)

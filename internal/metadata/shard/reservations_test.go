@@ -84,7 +84,7 @@ func TestLinkRenamesTheStagedObject(t *testing.T) {
 	require.Nil(t, s.findObject(stagingPrefix+"a"))
 	require.Equal(t, staged.Blob.String(), s.findObject("a").Blob.String())
 	require.EqualValues(t, 1, s.machine.getBucket(testBucketID, false).ObjectCount)
-	require.Empty(t, s.dumpRows(tableGarbage, tableGarbage))
+	require.Empty(t, s.listGarbage())
 	for _, ownerKey := range s.dumpRows(tableCopy, tableCopy) {
 		require.Equal(t, string(makeKey(tableObject, testBucketID, "a")), ownerKey)
 	}

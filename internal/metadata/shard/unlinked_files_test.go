@@ -39,7 +39,7 @@ func TestReservationStagesAnUnlinkedFileOnce(t *testing.T) {
 	s.releaseFiles(s.newUnlinkedBatch(), true)
 	require.Len(t, s.findObject("a").Blob.Copies, 2)
 	require.EqualValues(t, 1, s.machine.getBucket(testBucketID, false).ObjectCount)
-	require.Empty(t, s.dumpRows(tableGarbage, tableGarbage))
+	require.Empty(t, s.listGarbage())
 }
 
 func TestDiscardedFileCannotBeReserved(t *testing.T) {
@@ -49,7 +49,7 @@ func TestDiscardedFileCannotBeReserved(t *testing.T) {
 			require.Nil(t, s.reserveFiles(s.newUnlinkedBatch()))
 		}
 		s.releaseFiles(s.newUnlinkedBatch(), true)
-		require.Len(t, s.dumpRows(tableGarbage, tableGarbage), 2)
+		require.Len(t, s.listGarbage(), 2)
 		require.Equal(t, metadatapb.Code_CODE_NO_SUCH_KEY, s.reserveFiles(s.newUnlinkedBatch()).ResultCodes[0])
 		require.Empty(t, s.dumpRows(tableCopy, tableCopy))
 	}
