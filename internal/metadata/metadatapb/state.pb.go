@@ -104,8 +104,10 @@ type Header struct {
 	// The clock_id and time_ms of the last ClockReading.
 	ClockId        uint64 `protobuf:"fixed64,73,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	ClockReadingMs int64  `protobuf:"varint,74,opt,name=clock_reading_ms,json=clockReadingMs,proto3" json:"clock_reading_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The periods that have fences, oldest first.
+	FencePeriods  []*FencePeriod `protobuf:"bytes,75,rep,name=fence_periods,json=fencePeriods,proto3" json:"fence_periods,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
@@ -208,6 +210,68 @@ func (x *Header) GetClockReadingMs() int64 {
 	return 0
 }
 
+func (x *Header) GetFencePeriods() []*FencePeriod {
+	if x != nil {
+		return x.FencePeriods
+	}
+	return nil
+}
+
+// FencePeriod describes the fences that were stored in one interval of shard time, and expire together.
+type FencePeriod struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shard time, divided by the length of a period.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The latest Fence.signed_unix_s.
+	SignedUnixS   int64 `protobuf:"varint,2,opt,name=signed_unix_s,json=signedUnixS,proto3" json:"signed_unix_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FencePeriod) Reset() {
+	*x = FencePeriod{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FencePeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FencePeriod) ProtoMessage() {}
+
+func (x *FencePeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FencePeriod.ProtoReflect.Descriptor instead.
+func (*FencePeriod) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *FencePeriod) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *FencePeriod) GetSignedUnixS() int64 {
+	if x != nil {
+		return x.SignedUnixS
+	}
+	return 0
+}
+
 // ClockGap is a long interval between two set_clock commands.
 type ClockGap struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +283,7 @@ type ClockGap struct {
 
 func (x *ClockGap) Reset() {
 	*x = ClockGap{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -231,7 +295,7 @@ func (x *ClockGap) String() string {
 func (*ClockGap) ProtoMessage() {}
 
 func (x *ClockGap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[1]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -244,7 +308,7 @@ func (x *ClockGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClockGap.ProtoReflect.Descriptor instead.
 func (*ClockGap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClockGap) GetStartUnixMs() int64 {
@@ -281,7 +345,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -293,7 +357,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[2]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +370,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fence) GetOutcome() *Outcome {
@@ -367,7 +431,7 @@ type FingerprintState struct {
 
 func (x *FingerprintState) Reset() {
 	*x = FingerprintState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -379,7 +443,7 @@ func (x *FingerprintState) String() string {
 func (*FingerprintState) ProtoMessage() {}
 
 func (x *FingerprintState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[3]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -392,7 +456,7 @@ func (x *FingerprintState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FingerprintState.ProtoReflect.Descriptor instead.
 func (*FingerprintState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *FingerprintState) GetSignedUnixS() int64 {
@@ -439,7 +503,7 @@ type Writer struct {
 
 func (x *Writer) Reset() {
 	*x = Writer{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +515,7 @@ func (x *Writer) String() string {
 func (*Writer) ProtoMessage() {}
 
 func (x *Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +528,7 @@ func (x *Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Writer.ProtoReflect.Descriptor instead.
 func (*Writer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Writer) GetId() uint64 {
@@ -536,7 +600,7 @@ type BucketState struct {
 
 func (x *BucketState) Reset() {
 	*x = BucketState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +612,7 @@ func (x *BucketState) String() string {
 func (*BucketState) ProtoMessage() {}
 
 func (x *BucketState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +625,7 @@ func (x *BucketState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketState.ProtoReflect.Descriptor instead.
 func (*BucketState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BucketState) GetId() uint64 {
@@ -692,7 +756,7 @@ type JobState struct {
 
 func (x *JobState) Reset() {
 	*x = JobState{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -704,7 +768,7 @@ func (x *JobState) String() string {
 func (*JobState) ProtoMessage() {}
 
 func (x *JobState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -717,7 +781,7 @@ func (x *JobState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobState.ProtoReflect.Descriptor instead.
 func (*JobState) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *JobState) GetOpen() bool {
@@ -768,7 +832,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +844,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +857,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Reservation) GetJobId() string {
@@ -838,7 +902,7 @@ type ResultRow struct {
 
 func (x *ResultRow) Reset() {
 	*x = ResultRow{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +914,7 @@ func (x *ResultRow) String() string {
 func (*ResultRow) ProtoMessage() {}
 
 func (x *ResultRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +927,7 @@ func (x *ResultRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultRow.ProtoReflect.Descriptor instead.
 func (*ResultRow) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ResultRow) GetNaming() *OutputNaming {
@@ -892,7 +956,7 @@ type ResultCursor struct {
 
 func (x *ResultCursor) Reset() {
 	*x = ResultCursor{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +968,7 @@ func (x *ResultCursor) String() string {
 func (*ResultCursor) ProtoMessage() {}
 
 func (x *ResultCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +981,7 @@ func (x *ResultCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCursor.ProtoReflect.Descriptor instead.
 func (*ResultCursor) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResultCursor) GetAfterTask() []byte {
@@ -946,7 +1010,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1022,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1035,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *KeyRange) GetBucketId() uint64 {
@@ -1019,7 +1083,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +1095,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +1108,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Pin) GetSnapshotId() string {
@@ -1148,7 +1212,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1224,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1237,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RetainedVersion) GetBucketId() uint64 {
@@ -1223,7 +1287,7 @@ type SupersededVersion struct {
 
 func (x *SupersededVersion) Reset() {
 	*x = SupersededVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1299,7 @@ func (x *SupersededVersion) String() string {
 func (*SupersededVersion) ProtoMessage() {}
 
 func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1312,7 @@ func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersededVersion.ProtoReflect.Descriptor instead.
 func (*SupersededVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SupersededVersion) GetBlobId() *blobpb.WriteID {
@@ -1277,7 +1341,7 @@ type RetainedList struct {
 
 func (x *RetainedList) Reset() {
 	*x = RetainedList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1353,7 @@ func (x *RetainedList) String() string {
 func (*RetainedList) ProtoMessage() {}
 
 func (x *RetainedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1366,7 @@ func (x *RetainedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedList.ProtoReflect.Descriptor instead.
 func (*RetainedList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
@@ -1341,7 +1405,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1417,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1430,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PendingWrite) GetMutation() *Mutation {
@@ -1435,7 +1499,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1447,7 +1511,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1460,7 +1524,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingList) GetWrites() []*PendingWrite {
@@ -1484,7 +1548,7 @@ type GarbageLog struct {
 
 func (x *GarbageLog) Reset() {
 	*x = GarbageLog{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1560,7 @@ func (x *GarbageLog) String() string {
 func (*GarbageLog) ProtoMessage() {}
 
 func (x *GarbageLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1573,7 @@ func (x *GarbageLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageLog.ProtoReflect.Descriptor instead.
 func (*GarbageLog) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GarbageLog) GetStart() uint64 {
@@ -1537,7 +1601,7 @@ var File_internal_metadata_metadatapb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\x8c\x03\n" +
+	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\xcf\x03\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
@@ -1551,7 +1615,11 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\rleader_unix_s\x18G \x01(\x03R\vleaderUnixS\x121\n" +
 	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\x12\x19\n" +
 	"\bclock_id\x18I \x01(\x06R\aclockId\x12(\n" +
-	"\x10clock_reading_ms\x18J \x01(\x03R\x0eclockReadingMs\"N\n" +
+	"\x10clock_reading_ms\x18J \x01(\x03R\x0eclockReadingMs\x12A\n" +
+	"\rfence_periods\x18K \x03(\v2\x1c.mobula.metadata.FencePeriodR\ffencePeriods\"I\n" +
+	"\vFencePeriod\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
+	"\rsigned_unix_s\x18\x02 \x01(\x03R\vsignedUnixS\"N\n" +
 	"\bClockGap\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
 	"\vend_unix_ms\x18\x02 \x01(\x03R\tendUnixMs\"\xf2\x01\n" +
@@ -1685,62 +1753,64 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(PinState)(0),               // 0: mobula.metadata.PinState
 	(*Header)(nil),              // 1: mobula.metadata.Header
-	(*ClockGap)(nil),            // 2: mobula.metadata.ClockGap
-	(*Fence)(nil),               // 3: mobula.metadata.Fence
-	(*FingerprintState)(nil),    // 4: mobula.metadata.FingerprintState
-	(*Writer)(nil),              // 5: mobula.metadata.Writer
-	(*BucketState)(nil),         // 6: mobula.metadata.BucketState
-	(*JobState)(nil),            // 7: mobula.metadata.JobState
-	(*Reservation)(nil),         // 8: mobula.metadata.Reservation
-	(*ResultRow)(nil),           // 9: mobula.metadata.ResultRow
-	(*ResultCursor)(nil),        // 10: mobula.metadata.ResultCursor
-	(*KeyRange)(nil),            // 11: mobula.metadata.KeyRange
-	(*Pin)(nil),                 // 12: mobula.metadata.Pin
-	(*RetainedVersion)(nil),     // 13: mobula.metadata.RetainedVersion
-	(*SupersededVersion)(nil),   // 14: mobula.metadata.SupersededVersion
-	(*RetainedList)(nil),        // 15: mobula.metadata.RetainedList
-	(*PendingWrite)(nil),        // 16: mobula.metadata.PendingWrite
-	(*PendingList)(nil),         // 17: mobula.metadata.PendingList
-	(*GarbageLog)(nil),          // 18: mobula.metadata.GarbageLog
-	(*Outcome)(nil),             // 19: mobula.metadata.Outcome
-	(*UnidentifiedRequest)(nil), // 20: mobula.metadata.UnidentifiedRequest
-	(*Progress)(nil),            // 21: mobula.metadata.Progress
-	(*PhaseCount)(nil),          // 22: mobula.metadata.PhaseCount
-	(*StagedFile)(nil),          // 23: mobula.metadata.StagedFile
-	(*OutputNaming)(nil),        // 24: mobula.metadata.OutputNaming
-	(*Selector)(nil),            // 25: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 26: mobula.metadata.SuffixRule
-	(*Object)(nil),              // 27: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),      // 28: mobula.blob.WriteID
-	(*Mutation)(nil),            // 29: mobula.metadata.Mutation
+	(*FencePeriod)(nil),         // 2: mobula.metadata.FencePeriod
+	(*ClockGap)(nil),            // 3: mobula.metadata.ClockGap
+	(*Fence)(nil),               // 4: mobula.metadata.Fence
+	(*FingerprintState)(nil),    // 5: mobula.metadata.FingerprintState
+	(*Writer)(nil),              // 6: mobula.metadata.Writer
+	(*BucketState)(nil),         // 7: mobula.metadata.BucketState
+	(*JobState)(nil),            // 8: mobula.metadata.JobState
+	(*Reservation)(nil),         // 9: mobula.metadata.Reservation
+	(*ResultRow)(nil),           // 10: mobula.metadata.ResultRow
+	(*ResultCursor)(nil),        // 11: mobula.metadata.ResultCursor
+	(*KeyRange)(nil),            // 12: mobula.metadata.KeyRange
+	(*Pin)(nil),                 // 13: mobula.metadata.Pin
+	(*RetainedVersion)(nil),     // 14: mobula.metadata.RetainedVersion
+	(*SupersededVersion)(nil),   // 15: mobula.metadata.SupersededVersion
+	(*RetainedList)(nil),        // 16: mobula.metadata.RetainedList
+	(*PendingWrite)(nil),        // 17: mobula.metadata.PendingWrite
+	(*PendingList)(nil),         // 18: mobula.metadata.PendingList
+	(*GarbageLog)(nil),          // 19: mobula.metadata.GarbageLog
+	(*Outcome)(nil),             // 20: mobula.metadata.Outcome
+	(*UnidentifiedRequest)(nil), // 21: mobula.metadata.UnidentifiedRequest
+	(*Progress)(nil),            // 22: mobula.metadata.Progress
+	(*PhaseCount)(nil),          // 23: mobula.metadata.PhaseCount
+	(*StagedFile)(nil),          // 24: mobula.metadata.StagedFile
+	(*OutputNaming)(nil),        // 25: mobula.metadata.OutputNaming
+	(*Selector)(nil),            // 26: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 27: mobula.metadata.SuffixRule
+	(*Object)(nil),              // 28: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),      // 29: mobula.blob.WriteID
+	(*Mutation)(nil),            // 30: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
-	2,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
-	19, // 1: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
-	4,  // 2: mobula.metadata.Fence.fingerprint:type_name -> mobula.metadata.FingerprintState
-	20, // 3: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
-	21, // 4: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	22, // 5: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	23, // 6: mobula.metadata.Reservation.file:type_name -> mobula.metadata.StagedFile
-	24, // 7: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
-	0,  // 8: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	25, // 9: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
-	11, // 10: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	26, // 11: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	27, // 12: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	28, // 13: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	28, // 14: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	29, // 15: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	16, // 16: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
+	2,  // 1: mobula.metadata.Header.fence_periods:type_name -> mobula.metadata.FencePeriod
+	20, // 2: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
+	5,  // 3: mobula.metadata.Fence.fingerprint:type_name -> mobula.metadata.FingerprintState
+	21, // 4: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
+	22, // 5: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	23, // 6: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	24, // 7: mobula.metadata.Reservation.file:type_name -> mobula.metadata.StagedFile
+	25, // 8: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
+	0,  // 9: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
+	26, // 10: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	12, // 11: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
+	27, // 12: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	28, // 13: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	29, // 14: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	29, // 15: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	30, // 16: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	17, // 17: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -1756,7 +1826,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

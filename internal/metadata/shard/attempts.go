@@ -8,13 +8,14 @@ package shard
 // A staged write is checked when it is staged, since its writer may confirm it from then on. A retry is never staged,
 // so it executes after the staged attempts of its key, and none is staged behind it. Every other mutation meets the fences when it executes.
 //
-// A fence is deleted after FenceLifetime of shard time. Header.expired_signed_unix_s then stands in for it: the attempts
+// A fence lasts at least FenceLifetime of shard time. Header.expired_signed_unix_s then stands in for it: the attempts
 // that it fenced were signed no later than the last one that met it, by the same clock.
 
 import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -29,8 +30,6 @@ const (
 	FenceLifetime = 45 * time.Minute
 	// maxSignatureSkew is the skew that a gateway accepts, and a margin for the way to the log.
 	maxSignatureSkew = 16 * time.Minute
-	// maxExpiredFencesPerCommand is the two fences that each of a batch's user mutations can add.
-	maxExpiredFencesPerCommand = 512
 	// maxSearchedVersionCount bounds the noncurrent versions among which a retry looks for an earlier attempt's.
 	maxSearchedVersionCount = 16
 )
@@ -80,11 +79,11 @@ func (m *Machine) checkFences(mutation *metadatapb.Mutation) (outcome *metadatap
 	if attempt.GetInvocationId() == 0 {
 		return nil, false
 	}
-	if m.oldestFenceMs != math.MaxInt64 {
-		if fence := getRow[metadatapb.Fence](&m.rowReader, makeFenceKey(mutation)); fence != nil {
+	if m.hasFences() {
+		if fence := m.getFence(makeFenceKey(mutation)); fence != nil {
 			return m.getFencedOutcome(attempt, fence), true
 		}
-		refusal := getRow[metadatapb.Fence](&m.rowReader, makeRefusalKey(attempt.InvocationId))
+		refusal := m.getFence(makeRefusalKey(attempt.InvocationId))
 		if refusal != nil && isRefused(attempt, refusal) {
 			return newVoidOutcome("a later attempt of the request has been answered"), true
 		}
@@ -275,14 +274,14 @@ func (m *Machine) refuseAttempts(mutation *metadatapb.Mutation) *metadatapb.Outc
 	}
 	m.putFence(makeRefusalKey(attempt.InvocationId), 0, attempt, nil)
 	for _, key := range []string{mutation.GetRefuseAttempts().Key, ""} {
-		fence := getRow[metadatapb.Fence](&m.rowReader, makeTargetKey(attempt.InvocationId, key, ""))
+		fence := m.getFence(makeTargetKey(attempt.InvocationId, key, ""))
 		if fence.GetOutcome().GetCode() == metadatapb.Code_CODE_ALREADY_APPLIED {
 			return m.getFencedOutcome(attempt, fence)
 		}
 	}
 	outcome, found := m.findEarlierVersion(mutation)
 	if !found && mutation.GetRefuseAttempts().ChecksAnySuccess {
-		for key, fence := range m.readFences(attempt) {
+		for key, fence := range m.readFences(m.header, attempt) {
 			if len(key) > numberKeySize && fence.Outcome.GetCode() == metadatapb.Code_CODE_OK {
 				return newVoidOutcome("another attempt of the request has been applied, but this one cannot be answered, as after the deletion of its bucket")
 			}
@@ -298,7 +297,7 @@ func (m *Machine) findAppliedAttempt(mutation *metadatapb.Mutation) (outcome *me
 		return nil, false
 	}
 	fenceKey := makeTargetKey(mutation.Attempt.InvocationId, key, "")
-	if fence := getRow[metadatapb.Fence](&m.rowReader, fenceKey); fence == nil {
+	if fence := m.getFence(fenceKey); fence == nil {
 		outcome, found = m.findEarlierVersion(mutation)
 	} else if fence.Outcome.GetCode() == metadatapb.Code_CODE_ALREADY_APPLIED {
 		outcome, found = m.getFencedOutcome(mutation.Attempt, fence), true
@@ -315,7 +314,7 @@ func (m *Machine) admitAttempt(attempt *metadatapb.Attempt) *metadatapb.Outcome 
 		return nil
 	}
 	admission := &metadatapb.Outcome{AdmittedMs: m.header.TimeMs}
-	for key, fence := range m.readFences(attempt) {
+	for key, fence := range m.readFences(m.header, attempt) {
 		// The fence must outlast a later attempt, which its expiry would not void.
 		if admission = nil; len(key) > numberKeySize && attempt.Number >= fence.Number && m.HasVersion(format.Version3) {
 			m.putFence([]byte(key), fence.BucketId, attempt, fence.Outcome)
@@ -325,18 +324,17 @@ func (m *Machine) admitAttempt(attempt *metadatapb.Attempt) *metadatapb.Outcome 
 }
 
 // readFences returns the fences of attempt's invocation by key, except for a refusal of earlier attempts only.
-func (r *rowReader) readFences(attempt *metadatapb.Attempt) map[string]*metadatapb.Fence {
-	fences := map[string]*metadatapb.Fence{}
-	r.scanPrefix(makeRefusalKey(attempt.GetInvocationId()), func(key, value []byte) {
-		if fence := decodeRow[metadatapb.Fence](r, key, value); len(key) > numberKeySize || isRefused(attempt, fence) {
-			fences[string(key)] = fence
-		}
+func (r *rowReader) readFences(header *metadatapb.Header, attempt *metadatapb.Attempt) map[string]*metadatapb.Fence {
+	fences := r.scanFences(header, makeRefusalKey(attempt.GetInvocationId()))
+	maps.DeleteFunc(fences, func(key string, fence *metadatapb.Fence) bool {
+		return len(key) == numberKeySize && !isRefused(attempt, fence)
 	})
 	return fences
 }
 
 func (q *queryRun) findForeignFence(request *metadatapb.FindForeignFence) {
-	for _, fence := range q.readFences(request.Attempt) {
+	header := getRow[metadatapb.Header](&q.rowReader, []byte{tableHeader})
+	for _, fence := range q.readFences(header, request.Attempt) {
 		if fence.BucketId != request.BucketId {
 			q.answer.Code = metadatapb.Code_CODE_ATTEMPT_VOID
 			q.answer.Message = "another attempt of the request was decided before the bucket was deleted and created again"
@@ -349,61 +347,15 @@ func isRefused(attempt *metadatapb.Attempt, refusal *metadatapb.Fence) bool {
 	return attempt.Number < refusal.Number || attempt.Number == refusal.Number && attempt.SignedUnixS <= refusal.SignedUnixS
 }
 
-func makeFenceExpiryKey(key []byte, fence *metadatapb.Fence) []byte {
-	return makeKey(tableFenceExpiry, uint64(fence.TimeMs), string(key))
-}
-
 // putFence stores a fence, or extends it to cover attempt, which may be nil.
 func (m *Machine) putFence(key []byte, bucketID uint64, attempt *metadatapb.Attempt, outcome *metadatapb.Outcome) {
 	fence := &metadatapb.Fence{Outcome: outcome, Number: attempt.GetNumber(), SignedUnixS: attempt.GetSignedUnixS(), TimeMs: m.header.TimeMs}
 	if m.HasVersion(format.Version3) {
 		fence.BucketId = bucketID
 	}
-	previous := getRow[metadatapb.Fence](&m.rowReader, key)
+	previous := m.getFence(key)
 	if previous != nil {
 		fence.Number, fence.SignedUnixS = max(fence.Number, previous.Number), max(fence.SignedUnixS, previous.SignedUnixS)
 	}
 	m.replaceFence(key, previous, fence)
-}
-
-// replaceFence stores fence in place of previous, which may be nil.
-func (m *Machine) replaceFence(key []byte, previous, fence *metadatapb.Fence) {
-	if previous != nil {
-		m.deleteRow(makeFenceExpiryKey(key, previous))
-	}
-	m.putRow(key, fence)
-	m.putValue(makeFenceExpiryKey(key, fence), binary.BigEndian.AppendUint64(nil, uint64(fence.SignedUnixS)))
-	m.oldestFenceMs = min(m.oldestFenceMs, fence.TimeMs)
-}
-
-func (m *Machine) loadFences() {
-	m.oldestFenceMs = math.MaxInt64
-	m.scanRange([]byte{tableFenceExpiry}, []byte{tableFenceExpiry + 1}, func(key, _ []byte) bool {
-		m.oldestFenceMs = int64(parseNumber(key))
-		return false
-	})
-}
-
-func (m *Machine) expireFences() {
-	cutoffMs := m.header.TimeMs - FenceLifetime.Milliseconds()
-	if m.oldestFenceMs >= cutoffMs {
-		return
-	}
-	expiredCount := 0
-	stopKey := m.scanRange(makeKey(tableFenceExpiry, uint64(m.oldestFenceMs), ""), []byte{tableFenceExpiry + 1}, func(key, signedUnixS []byte) bool {
-		if int64(parseNumber(key)) >= cutoffMs || expiredCount == maxExpiredFencesPerCommand {
-			return false
-		}
-		expiredCount++
-		m.header.ExpiredSignedUnixS = max(m.header.ExpiredSignedUnixS, int64(binary.BigEndian.Uint64(signedUnixS)))
-		m.deleteRow(key[numberKeySize:])
-		m.deleteRow(key)
-		return true
-	})
-	if m.oldestFenceMs = math.MaxInt64; stopKey != nil {
-		m.oldestFenceMs = int64(parseNumber(stopKey))
-	}
-	if expiredCount > 0 {
-		m.putRow([]byte{tableHeader}, m.header)
-	}
 }

@@ -88,7 +88,7 @@ func newAdmission() *metadatapb.Mutation {
 func TestFirstAttemptStoresNoFence(t *testing.T) {
 	f := newAttemptFixture(t)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1)))
-	require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry))
+	require.Empty(t, f.dumpRows(tablePeriodFence, tableFenceExpiry))
 }
 
 func TestLateAttemptIsVoidButItsFinalizationIsNot(t *testing.T) {
@@ -117,7 +117,7 @@ func TestRetryExecutesAfterStagedAttempt(t *testing.T) {
 		require.Equal(t, metadatapb.Code_CODE_DEFERRED, f.sendPut(newAttempt(3)))
 		f.resolveStaged(1, verdict)
 		require.Equal(t, expected.sequence, f.getCurrentSequence(), verdict)
-		require.Len(t, f.dumpRows(tableFence, tableFence), expected.fenceCount, verdict)
+		require.Len(t, f.dumpRows(tablePeriodFence, tableFenceExpiry), expected.fenceCount, verdict)
 	}
 }
 
@@ -139,13 +139,13 @@ func TestExpiredFenceStillVoidsItsAttempts(t *testing.T) {
 
 	// A wall clock that jumps ahead expires nothing.
 	f.setClock(FenceLifetime, startUnixS+1e8)
-	require.Len(t, f.dumpRows(tableFence, tableFenceExpiry), 2)
+	require.Len(t, f.dumpRows(tablePeriodFence, tableFenceExpiry), 1)
 	fenced, slow := newAttempt(1), newAttempt(1)
 	slow.InvocationId++
 	fenced.AdmittedMs, slow.AdmittedMs = f.sendMutation(fenced, newAdmission()).GetAdmittedMs(), f.sendMutation(slow, newAdmission()).GetAdmittedMs()
 
-	f.setClock(FenceLifetime+2*time.Second, startUnixS+lifetimeS)
-	require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry))
+	f.setClock(FenceLifetime*3/2, startUnixS+lifetimeS)
+	require.Empty(t, f.dumpRows(tablePeriodFence, tableFenceExpiry))
 	require.Equal(t, metadatapb.Code_CODE_ATTEMPT_VOID, f.sendPut(fenced))
 	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(fenced, 1, 1))
 	require.Zero(t, f.sendMutation(fenced, newAdmission()).GetAdmittedMs())
@@ -209,7 +209,7 @@ func TestVersion2StagesAnOverwriteAndFencesNoVersion(t *testing.T) {
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1), 1, 1))
 	f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
 	require.EqualValues(t, 2, f.getCurrentSequence())
-	require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry))
+	require.Empty(t, f.dumpRows(tablePeriodFence, tableFenceExpiry))
 }
 
 func TestAbortKeepsThePredecessorOfAnOverwriteStagedByVersion2(t *testing.T) {
@@ -337,4 +337,25 @@ func TestDelayedRequestIsNotStagedBehindItsResend(t *testing.T) {
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newRequest(startUnixS+5), 1, 1))
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
 	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(newRequest(startUnixS), 1, 1))
+}
+
+func TestFenceLastsItsLifetimeAcrossPeriodsAndFormatVersions(t *testing.T) {
+	const period = time.Duration(fencePeriodMs) * time.Millisecond
+	for _, version := range []uint32{format.Version3, format.Version4} {
+		for _, storedAt := range []time.Duration{period - time.Millisecond, period, period + time.Millisecond} {
+			f := newFixtureOfVersion(t, version)
+			f.setClock(storedAt, startUnixS)
+			require.Equal(t, metadatapb.Code_CODE_OK, f.sendDeletion(newAttempt(1)))
+			require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
+			// Each retry extends the fence.
+			for lifetimeCount := range time.Duration(3) {
+				f.version = format.Version4
+				f.setClock(storedAt+(lifetimeCount+1)*FenceLifetime, startUnixS)
+				require.Equal(t, metadatapb.Code_CODE_OK, f.sendDeletion(newAttempt(2)))
+				require.EqualValues(t, 2, f.getCurrentSequence(), "version %d, stored at %v", version, storedAt)
+			}
+			f.setClock(storedAt+4*FenceLifetime+period, startUnixS)
+			require.Empty(t, f.dumpRows(tablePeriodFence, tableFenceExpiry))
+		}
+	}
 }

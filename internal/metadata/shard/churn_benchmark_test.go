@@ -75,7 +75,7 @@ func BenchmarkApplyChurn(b *testing.B) {
 		writer := uint64(1 + number/putsPerCommand%writerCount)
 		key := formatKey(number)
 		if number%5 == 4 {
-			key = formatKey(number - random.IntN(min(number, lifetimePutCount)))
+			key = formatKey(number - random.IntN(min(number, lifetimePutCount/2)))
 		}
 		object := newObject(writer, sequences[writer]+uint64(len(puts))+1, key)
 		digest := md5.Sum([]byte(object.Key))

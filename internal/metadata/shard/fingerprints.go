@@ -62,7 +62,7 @@ func makeFingerprintKey(mutation *metadatapb.Mutation) []byte {
 // getFingerprintFence returns a nil key as makeFingerprintKey does, and a nil fence if none is stored.
 func (m *Machine) getFingerprintFence(mutation *metadatapb.Mutation) (key []byte, fence *metadatapb.Fence) {
 	if key = makeFingerprintKey(mutation); key != nil {
-		fence = getRow[metadatapb.Fence](&m.rowReader, key)
+		fence = m.getFence(key)
 	}
 	return key, fence
 }
@@ -154,7 +154,7 @@ func (m *Machine) admitRetry(mutation *metadatapb.Mutation) (isRetry bool) {
 	case signedInterval > 0 && interval >= minRetryInterval:
 		fence.Fingerprint.Refused, fence.Fingerprint.ReplacementCount, isRetry = nil, 0, true
 	}
-	m.putRow(key, fence)
+	m.updateFence(key, fence)
 	return isRetry
 }
 

@@ -37,7 +37,7 @@ func TestOvertakenRequestIsRefusedUnlessItIsARetry(t *testing.T) {
 			require.Equal(t, step.isRefused, f.getCurrentSequence() != 0, "%s: step %d", name, index)
 		}
 		f.setClock(2*FenceLifetime, startUnixS)
-		require.Empty(t, f.dumpRows(tableFence, tableFenceExpiry), name)
+		require.Empty(t, f.dumpRows(tablePeriodFence, tableFenceExpiry), name)
 	}
 }
 

@@ -28,8 +28,11 @@ const (
 	filterStepRowCount = 1 << 13
 )
 
-// filteredTables is in key order.
-var filteredTables = [...]byte{tableFence, tableObject}
+var (
+	filteredTables = [...]byte{tableFence, tableObject}
+	// scannedTables is in key order. A row of tablePeriodFence is in the filter under its key of tableFence.
+	scannedTables = [...]byte{tablePeriodFence, tableFence, tableObject}
+)
 
 // KeyFilter is a Bloom filter that keeps the four bits of a key in one word. It is safe for concurrent use.
 type KeyFilter struct {
@@ -110,9 +113,12 @@ func (m *Machine) rotateFilters() {
 // complete. database must include the state in which filter was published.
 func FillKeyFilter(database pebble.Reader, filter *KeyFilter, cursor []byte) (next []byte, err error) {
 	reader, rowCount := rowReader{reader: database}, 0
-	for _, table := range filteredTables {
+	for _, table := range scannedTables {
 		next = reader.scanRange(selectLaterKey([]byte{table}, cursor), []byte{table + 1}, func(key, _ []byte) bool {
-			if filter.addKey(key); table == tableFence {
+			if table == tablePeriodFence {
+				key = parsePeriodKey(key)
+			}
+			if filter.addKey(key); table != tableObject {
 				filter.initialFenceCount.Add(1)
 			}
 			rowCount++

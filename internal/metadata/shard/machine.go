@@ -51,9 +51,10 @@
 //	l pin bucket key               RetainedList; only commands of format 1 write it
 //	d number                       Mutation, deferred by a hold
 //	v slot                         PendingList: staged writes, and the mutations behind them
-//	F invocation target            Fence; without a target, that of a refusal
-//	F headers content              Fence of a fingerprint
-//	G time (key in F)              the fence's signing time: the order in which fences expire
+//	E period invocation target     Fence; without a target, that of a refusal
+//	E period headers content       Fence of a fingerprint
+//	F ...                          as E without the period, from format versions 1 to 3
+//	G time (key in F)              the fence's signing time: the order in which those expire
 //	j job                          Job
 //	J job                          Job, once it has been removed
 //	a job                          empty: the job is active
@@ -116,7 +117,7 @@ type Machine struct {
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
 	oldestCompletionMs int64
 	cleanupRevision    uint64
-	// oldestFenceMs is at most the time of the oldest fence, or math.MaxInt64 if there is none.
+	// oldestFenceMs is at most the time of the oldest row of tableFence, or math.MaxInt64 if there is none.
 	oldestFenceMs int64
 
 	mutex     sync.Mutex

@@ -126,7 +126,7 @@ var historyMutants = []Mutant{
 	{
 		// A retry stores no fence, so an abandoned attempt is a write of its own.
 		Name:   "no-retry-fence",
-		Edits:  []Edit{{"internal/metadata/shard/attempts.go", "if m.oldestFenceMs != math.MaxInt64 {", "if false {"}},
+		Edits:  []Edit{{"internal/metadata/shard/attempts.go", "if m.hasFences() {", "if false {"}},
 		Checks: lostWriteChecks, Faults: []string{"gateway-burst"},
 	},
 	{
@@ -140,6 +140,12 @@ var historyMutants = []Mutant{
 		Name:   "no-confirmation-check",
 		Edits:  []Edit{{"internal/metadata/confirmations.go", "return slices.Contains(c.writes[:], id)", "return slices.Contains(c.writes[:], id) || true"}},
 		Checks: lostWriteChecks, Faults: []string{"cut-data-sites", "gateway-burst"},
+	},
+	{
+		// A writer confirms without the near node's attestation, so a resolver in its site aborts a confirmed write.
+		Name:   "no-attestation",
+		Edits:  []Edit{{"internal/object/chain.go", "s.attestNearCopies(batch)", "chain.recordEnd(true)"}},
+		Checks: lostWriteChecks, Faults: []string{"gateway-burst"}, EventFaults: []string{"at-finalization"},
 	},
 	{
 		// Each replica stores a row of its own.
