@@ -152,7 +152,7 @@ func (s failureSummary) print(output io.Writer) {
 		}
 		fmt.Fprintln(output, ":")
 		for index, result := range group.examples {
-			fmt.Fprintln(output, "  "+escapeText(describeTask(result)))
+			fmt.Fprintln(output, "  "+escapeText(describeResult(result)))
 			if index == 0 || *result.Error != *group.examples[index-1].Error {
 				printTaskError(output, result.Error)
 			}

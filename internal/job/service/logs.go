@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,7 +34,9 @@ func (s *Service) GetLogs(ctx context.Context, user *clusterpb.User, id, inputUR
 	member := s.objects.Member
 	nodes := member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)
 	request := &jobpb.LogsRequest{JobId: id, MaxSize: int64(maxLogsSize / max(len(nodes), 16))}
-	if inputURL != "" {
+	if strings.HasPrefix(inputURL, jobplan.TaskNamePrefix) {
+		request.RowKey, request.MaxSize = []byte(inputURL), maxLogsSize/16
+	} else if inputURL != "" {
 		input, err := parseObjectLocation(inputURL)
 		if err != nil {
 			return nil, err
@@ -54,14 +57,14 @@ func (s *Service) GetLogs(ctx context.Context, user *clusterpb.User, id, inputUR
 			defer mutex.Unlock()
 			for _, log := range response.GetLogs() {
 				formatted := api.TaskLog{Node: node.Name, Attempt: log.Attempt, Offset: log.Offset, Data: bytes.Clone(log.Data)}
-				formatted.Input, formatted.Phase, formatted.Reducer = describeTask(record.Plan, log.Stage, log.RowKey)
+				formatted.Task, formatted.Input, formatted.Phase, formatted.Reducer = describeTask(record.Plan, log.Stage, log.RowKey)
 				logs.Logs = append(logs.Logs, formatted)
 			}
 		})
 	}
 	calls.Wait()
 	slices.SortFunc(logs.Logs, func(first, second api.TaskLog) int {
-		return cmp.Or(cmp.Compare(first.Input, second.Input), cmp.Compare(first.Attempt, second.Attempt))
+		return cmp.Or(cmp.Compare(first.Task+first.Input, second.Task+second.Input), cmp.Compare(first.Attempt, second.Attempt))
 	})
 	return logs, nil
 }

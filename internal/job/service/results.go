@@ -99,6 +99,9 @@ func CountTasks(record *jobpb.Record, stage uint32) int64 {
 	if stage == 0 {
 		return record.Progress.GetInputCount()
 	}
+	if jobplan.HasGroups(record.Plan, stage) {
+		return record.Progress.GetGroupCounts()[stage]
+	}
 	return int64(record.Plan.Stages[stage].ReducerCount)
 }
 
@@ -109,12 +112,14 @@ func formatFailure(failure *jobpb.Failure) *api.TaskError {
 	return &api.TaskError{Code: api.TaskErrorCode(failure.Code), ExitCode: int(failure.ExitCode), Message: failure.Message, Stderr: failure.Stderr}
 }
 
-// describeTask returns the input's URL for stage 0, and otherwise the phase and the reducer.
-func describeTask(plan *jobpb.Plan, stage uint32, rowKey []byte) (inputURL string, phase, reducer *int) {
-	if stage == 0 {
-		return jobplan.ParseInputRowKey(rowKey).String(), nil, nil
+// describeTask returns the task's name or its input's URL for stage 0, and otherwise the phase and the reducer.
+func describeTask(plan *jobpb.Plan, stage uint32, rowKey []byte) (name, inputURL string, phase, reducer *int) {
+	if stage == 0 && plan.Table != nil {
+		return string(jobplan.GetMatchKey(0, rowKey)), "", nil, nil
+	} else if stage == 0 {
+		return "", jobplan.ParseInputRowKey(rowKey).String(), nil, nil
 	}
-	return "", new(int(plan.Stages[stage].FirstPhase)), new(int(binary.BigEndian.Uint32(rowKey)))
+	return "", "", new(int(plan.Stages[stage].FirstPhase)), new(int(binary.BigEndian.Uint32(rowKey)))
 }
 
 func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult, error) {
@@ -124,7 +129,8 @@ func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult
 	}
 	input := metadatapb.Object{Md5: body.InputMd5, PartCount: body.InputPartCount}
 	result := &api.TaskResult{InputETag: cmp.Or(body.InputEtag, input.FormatETag()), Node: body.NodeName, Status: string(api.JobSucceeded), Stderr: body.Stderr}
-	result.Input, result.Phase, result.Reducer = describeTask(plan, row.Phase, row.Task)
+	result.Task, result.Input, result.Phase, result.Reducer = describeTask(plan, row.Phase, row.Task)
+	describeRow(result, body)
 	result.Seconds, result.PeakMemoryBytes = float64(body.DurationUs)/1e6, body.PeakMemoryKib<<10
 	result.StderrOffset, result.Reused = body.StderrOffset, body.IsReused
 	for _, file := range body.Files {

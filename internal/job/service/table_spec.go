@@ -46,11 +46,6 @@ func (p *parsedSpec) parseTable(spec *api.JobSpec) error {
 
 // parseGroups follows parseTable.
 func (p *parsedSpec) parseGroups(spec *api.JobSpec) error {
-	for _, phase := range spec.Phases {
-		if p.table != nil || phase.GroupBy+phase.GroupByKey != "" {
-			return rpc.Errorf(rpc.Invalid, "tasks, each and groups are not implemented")
-		}
-	}
 	if p.plan.KeepsPaths = spec.KeepPaths; spec.KeepPaths && spec.Phases[0].Type != api.ReduceFiles {
 		return rpc.Errorf(rpc.Invalid, "keep-paths requires a job whose first phase is reduce-files; "+
 			"a map chooses the paths of its own files in $MOBULA_OUTPUT_DIR")

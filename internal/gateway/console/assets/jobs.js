@@ -13,7 +13,7 @@ const createStateBadge = (job) => (job.waiting && job.state !== "queued" ? creat
 const formatJobDuration = (job) => formatDuration(((job.ended_at ? new Date(job.ended_at) : getGatewayTime()) - new Date(job.submitted_at)) / 1000);
 const formatSubmission = (job) => new Date(job.submitted_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 const isMap = ({ type }) => type === "map" || type === "worker";
-const countReducers = (job) => sumValues(job.phases, (phase) => (isMap(phase) ? 0 : phase.reducer_count || 1));
+const countReducers = (job) => (job.group_count ?? 0) + sumValues(job.phases, (phase) => (phase.group_by || phase.group_by_key ? 0 : phase.reducer_count ?? 0));
 const countFailures = (job) => job.failed_count + (job.failed_reducer_count ?? 0);
 
 // createProgress returns a bar for the inputs, and one for the reduce tasks if there are any.
