@@ -79,7 +79,7 @@ func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
 		return false, nil
 	}
 	// A change of the map can make storeSmall content with some of the named copies.
-	if len(s.writer.copies.durable) != len(s.chain.nodes) || !s.waitForAttestation() {
+	if len(s.writer.copies.durable) != len(s.chain.nodes) {
 		s.abort()
 		return false, nil
 	}
@@ -87,6 +87,10 @@ func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
 		if s.abort(); ctx.Err() != nil {
 			return false, err
 		}
+		return false, nil
+	}
+	if !s.waitForAttestation() {
+		s.abort()
 		return false, nil
 	}
 	slowStagedWrites.addSample(time.Since(s.startTime))
@@ -97,6 +101,11 @@ func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
 
 // waitForAttestation reports whether the chain has succeeded within the hedge delay.
 func (s *stagedWrite) waitForAttestation() bool {
+	select {
+	case <-s.chain.ended: // The record is normally slower, so most writes need no timer.
+		return s.chain.isAttested
+	default:
+	}
 	select {
 	case <-s.chain.ended:
 		return s.chain.isAttested

@@ -10,4 +10,6 @@
 A small overwrite takes two round trips between the sites instead of one. Keeping the predecessor until the verification was rejected: after a read has returned the new version, a return to the old one breaks linearizability.
 Answering 503 would break reads after a site's loss.
 
-**Test.** `TestUnconfirmedWriteDoesNotReplaceAConfirmedVersion`, and the model of `TestSimulationMatchesModel`. The tests that staged an overwrite now stage a new key.
+Version 4 stages overwrites again, with [proof that both sites have had the bytes](../overwrites.md).
+
+**Test.** `TestSurvivingSiteResolvesAlone` and `TestCopyWithoutAttestationDoesNotReplaceAConfirmedVersion`.
