@@ -124,6 +124,7 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 		"ended jobs with published files": func(job *Job) bool { return len(job.Published) > 0 },
 		"ended jobs with a split input":   func(job *Job) bool { return job.Text != "" && job.Error == "" },
 		"ended jobs with a reused result": (*Job).hasReusedResult,
+		"ended jobs with a group of rows": (*Job).hasGroupOutput,
 	} {
 		if withJobs && !slices.ContainsFunc(h.Jobs, isMatch) {
 			requireCount(0, 1, subject)

@@ -32,6 +32,9 @@ func (c *checker) checkJob(job *Job, values *valueTable) (snapshot []Entry) {
 		c.reportViolation(CheckExactlyOnce, "job %s, submitted at %.1f s: %s", job.ID, job.Call.Seconds(), job.Error)
 		return nil
 	}
+	if job.Spec.Tasks != "" {
+		return c.checkTableJob(job)
+	}
 	if job.Text != "" {
 		c.reportJobErrors(job, checkResults(job), checkSplit(job), checkSightings(job))
 		return nil

@@ -126,7 +126,7 @@ func (c *largeCluster) newCoreSimulator() agent.Simulator {
 	var mutex sync.Mutex
 	var busyUntil time.Time
 	var lastCommand string
-	return func(ctx context.Context, command, inputURL string, _ io.Reader, stdout io.Writer) (map[string][]byte, error) {
+	return func(ctx context.Context, command, inputURL string, _ agent.SimulatedRow, _ io.Reader, stdout io.Writer) (map[string][]byte, error) {
 		durationText, _, _ := strings.Cut(command, " ")
 		duration, err := time.ParseDuration(durationText)
 		if err != nil {

@@ -6,24 +6,35 @@ import (
 	"crypto/md5"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/job/agent"
 	"github.com/mobula-store/mobula/internal/wait"
 	"github.com/mobula-store/mobula/test/history"
 )
 
 // simulateTask prints what the commands of package history print. The length of a map's
 // nonce varies, so that outputs lie on both sides of any size limit. A few tasks are slow enough to be run twice.
-func simulateTask(ctx context.Context, command, inputURL string, stdin io.Reader, stdout io.Writer) (files map[string][]byte, err error) {
+func simulateTask(
+	ctx context.Context, command, inputURL string, row agent.SimulatedRow, stdin io.Reader, stdout io.Writer,
+) (files map[string][]byte, err error) {
 	input, err := io.ReadAll(stdin)
 	if err != nil {
 		return nil, err
 	}
-	if inputURL == "" {
-		_, err = fmt.Fprintf(stdout, "%x\n%s", rand.Uint64(), input)
+	variables := map[string]string{}
+	for _, assignment := range row.Variables {
+		name, value, _ := strings.Cut(assignment, "=")
+		variables[name] = value
+	}
+	if inputURL == "" && row.Files == nil {
+		header := strings.TrimSpace(fmt.Sprintf("%x %s", rand.Uint64(), variables["MOBULA_GROUP"]))
+		_, err = fmt.Fprintf(stdout, "%s\n%s", header, input)
 		return nil, err
 	}
 	duration := rand.N(100 * time.Millisecond)
@@ -38,7 +49,12 @@ func simulateTask(ctx context.Context, command, inputURL string, stdin io.Reader
 	for line := range history.CountMapLines(nonce) {
 		output = fmt.Appendf(output, "p%d\t%s %x %s %d\n", rand.N(32), inputURL, md5.Sum(input), nonce, line)
 	}
-	if name := strings.TrimPrefix(inputURL, "s3://"); strings.Contains(command, "getline nonce") {
+	if name := strings.TrimPrefix(inputURL, "s3://"); row.Files != nil {
+		output = nil
+		for _, name := range slices.Sorted(maps.Keys(row.Files)) {
+			output = fmt.Appendf(output, "%s %s %s /input/%s %x\n", variables["name"], variables["copy"], nonce, name, md5.Sum(row.Files[name]))
+		}
+	} else if strings.Contains(command, "getline nonce") {
 		output, duration = fmt.Appendf(nil, "%036x\t%s %s", rand.Uint64(), inputURL, input), duration/10
 		if strings.Contains(command, "MOBULA_OUTPUT_DIR") {
 			files = map[string][]byte{path.Base(name): output}
