@@ -45,7 +45,8 @@ func (x *executor) StreamsInput(e *sandbox.Execution) bool { return x.engine.Str
 
 func (x *executor) Intercept(e *sandbox.Execution, process *trace.Suspension) bool {
 	started := x.checker.GetProcess(process.PID)
-	return started != nil && started.IsDecompressor() && x.engine.Intercept(e, process)
+	// The start of any other program costs a task with a small input nothing.
+	return started != nil && (started.IsDecompressor() || e.Input.Data == nil) && x.engine.Intercept(e, process)
 }
 
 func (x *executor) NewObserver() sandbox.Observer {

@@ -32,6 +32,10 @@ type Engine struct {
 	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.
 	hasInterpreterGarbage bool
 	idleBuffers           []*readerBuffers
+	pipeBuffer            []byte
+	// These are the streams that stand in for a process. summaries is indexed by pipeName.
+	interceptions []*interception
+	summaries     map[string]*summary
 	// hasLostProcess is set if a persistent process is why the latest RunBash is void.
 	hasLostProcess bool
 	// exits are those of the last pipeline, so far.
@@ -60,7 +64,7 @@ type Result struct {
 
 // NewEngine returns an engine without a command.
 func NewEngine(runner *sandbox.Runner) *Engine {
-	return &Engine{runner: runner, planner: newPlanner(runner)}
+	return &Engine{runner: runner, planner: newPlanner(runner), summaries: map[string]*summary{}}
 }
 
 // SetCommand parses the command of the following tasks, unless it has done so before.

@@ -31,6 +31,8 @@ type interception struct {
 	laterPaths []string
 	// stdin is -1 unless the program reads it, and would move its offset.
 	stdin int
+	// stdoutName is what /proc calls its stdout.
+	stdoutName string
 }
 
 // Intercept reports whether it has started a stream in place of process.
@@ -38,9 +40,22 @@ func (g *Engine) Intercept(task *sandbox.Execution, process *trace.Suspension) b
 	if !task.AllowsStreams() || !task.CanContinue() {
 		return false
 	}
+	name := g.planner.identifyProgram(process.ReadLink("exe"))
+	return name != "" && (g.interceptDecompressor(task, process, name) || g.interceptSummary(task, process, name))
+}
+
+// hasDefaultSettings reports whether nothing but its arguments and its descriptors decides what a known program does.
+func hasDefaultSettings(process *trace.Suspension) bool {
+	return !slices.ContainsFunc(process.ReadEnvironment(), changesFilters) && process.HasTracersLimits()
+}
+
+func (g *Engine) interceptDecompressor(task *sandbox.Execution, process *trace.Suspension, name string) bool {
 	s := &interception{execution: g.newExecution(task), process: process, stdin: -1}
+	if s.decompression = filter.ParseDecompression(name, process.ReadArguments()); s.decompression == nil {
+		return false
+	}
 	paths := s.listPaths()
-	if paths == nil || slices.ContainsFunc(process.ReadEnvironment(), changesFilters) || !process.HasTracersLimits() {
+	if paths == nil || !hasDefaultSettings(process) {
 		return false
 	}
 	output, err := openStdout(process)
@@ -58,16 +73,13 @@ func (g *Engine) Intercept(task *sandbox.Execution, process *trace.Suspension) b
 		unix.Close(s.stdin)
 		return false
 	}
+	s.stdoutName, g.interceptions = process.ReadLink("fd/1"), append(g.interceptions, s)
 	task.StartStream(s, output, process)
 	return true
 }
 
-// listPaths sets s.decompression. It returns nil unless the program only decodes files that cannot change.
+// listPaths returns nil unless the program only decodes files that cannot change.
 func (s *interception) listPaths() (paths []string) {
-	s.decompression = filter.ParseDecompression(s.planner.identifyProgram(s.process.ReadLink("exe")), s.process.ReadArguments())
-	if s.decompression == nil {
-		return nil
-	}
 	var totalSize int64
 	for _, operand := range s.decompression.Operands {
 		if operand == "-" && len(s.decompression.Operands) == 1 {
@@ -89,16 +101,12 @@ func (s *interception) listPaths() (paths []string) {
 
 // openStdout returns a descriptor that does not block, for a regular file, /dev/null or a pipe that no process can open by name.
 func openStdout(process *trace.Suspension) (int, error) {
-	shared, err := process.CopyDescriptor(1)
-	if err != nil {
-		return -1, err
-	}
-	flags, _ := unix.FcntlInt(uintptr(shared), unix.F_GETFL, 0)
-	name, isPlain := process.ReadLink("fd/1"), flags&(unix.O_NONBLOCK|unix.O_DIRECT) == 0 && flags&unix.O_ACCMODE != unix.O_RDONLY
-	if isPlain && (name == "/dev/null" || process.GetDescriptorType(1).IsRegular()) {
-		return shared, nil
-	}
-	if unix.Close(shared); !isPlain || !strings.HasPrefix(name, "pipe:") {
+	switch name := process.ReadLink("fd/1"); {
+	case !process.HasPlainDescriptor(1, unix.O_WRONLY):
+		return -1, errDeclined
+	case name == "/dev/null", process.GetDescriptorType(1).IsRegular():
+		return process.CopyDescriptor(1)
+	case !strings.HasPrefix(name, "pipe:"):
 		return -1, errDeclined
 	}
 	return unix.Open(process.GetDescriptorPath(1), unix.O_WRONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
@@ -118,6 +126,9 @@ func copyUnreadStdin(process *trace.Suspension) (int, error) {
 
 func (s *interception) Next() ([]byte, error) {
 	chunk, err := s.reader.readChunk()
+	if reader := s.summaries[s.stdoutName]; reader != nil && err == nil {
+		return nil, reader.takeChunk(chunk)
+	}
 	if !errors.Is(err, io.EOF) || len(s.laterPaths) == 0 {
 		return chunk, err
 	}
@@ -131,21 +142,26 @@ func (s *interception) Next() ([]byte, error) {
 
 func (s *interception) Stop() {
 	s.reader.stop()
-	s.laterPaths = nil
+	s.laterPaths, s.stdoutName = nil, ""
 }
 
 func (s *interception) Finish(isComplete bool) error {
 	s.reader.close()
-	var err error
-	if isComplete && !s.process.ReplaceWithExit() {
-		err = errDeclined
-		_ = unix.Kill(s.process.PID, unix.SIGKILL) // The program would repeat the output.
-	}
-	s.process.Resume(func() {
+	s.interceptions = slices.DeleteFunc(s.interceptions, func(other *interception) bool { return other == s })
+	return endSuspension(s.process, isComplete, 0, func() {
 		if s.stdin >= 0 {
 			_, _ = unix.Seek(s.stdin, s.reader.readSize, io.SeekStart)
 			unix.Close(s.stdin)
 		}
 	})
+}
+
+// endSuspension makes process exit with status if its work isComplete, and otherwise lets its program run.
+func endSuspension(process *trace.Suspension, isComplete bool, status int, beforeExit func()) (err error) {
+	if isComplete && !process.ReplaceWithExit(status) {
+		err = errDeclined
+		_ = unix.Kill(process.PID, unix.SIGKILL) // The program would repeat the output.
+	}
+	process.Resume(beforeExit)
 	return err
 }

@@ -20,7 +20,7 @@ import (
 
 const (
 	// maxStreamCount bounds the streams' memory, and their share of the runner's one thread.
-	maxStreamCount = 4
+	maxStreamCount = 6
 	// A reader that takes 4 KiB at a time would wake the writer of a full pipe for each. So the runner sleeps instead,
 	// for about the time in which the reader takes half of the pipe. Beyond maxStreamDelay it waits for the reader.
 	minStreamDelay, maxStreamDelay = 50 * time.Microsecond, 6400 * time.Microsecond
@@ -29,13 +29,18 @@ const (
 // Producer computes the output of a stream.
 type Producer interface {
 	// Next does a bounded amount of work. Its result is valid until the next call, and may be empty.
-	// io.EOF ends the stream. Any other error voids the execution.
+	// io.EOF ends the stream, and an AwaitedInput pauses it. Any other error voids the execution.
 	Next() ([]byte, error)
 	// Stop says that nothing reads the output any more. Next is still called until it returns an error.
 	Stop()
 	// Finish is the last call. isComplete is set if all of the output has been written. An error voids the execution.
 	Finish(isComplete bool) error
 }
+
+// AwaitedInput is a descriptor that must be readable before a Producer can go on.
+type AwaitedInput int
+
+func (AwaitedInput) Error() string { return "the stream has no input yet" }
 
 type stream struct {
 	producer Producer
@@ -48,11 +53,13 @@ type stream struct {
 	// originalPipeSize is not 0 while the stream has enlarged its pipe to streamBufferBytes.
 	originalPipeSize int
 	writtenSize      int64
-	// pausedSize is writtenSize at the last pause. That lasts for delay, until resumeTime, or if isBlocked until the pipe has room.
+	// pausedSize is writtenSize at the last pause. That lasts for delay, until resumeTime, or while isBlocked.
 	pausedSize int64
 	delay      time.Duration
 	resumeTime time.Time
 	isBlocked  bool
+	// awaited is the event that ends isBlocked.
+	awaited unix.PollFd
 }
 
 // AllowsStreams reports whether StartStream may be called.
@@ -115,7 +122,7 @@ func (e *Execution) setStreamPolls(polls []unix.PollFd) {
 		if polls[index].Fd = int32(s.output); e.watchdog.isThrottled {
 			polls[index].Fd = -1
 		} else if s.isBlocked {
-			polls[index].Events = unix.POLLOUT
+			polls[index] = s.awaited
 		}
 	}
 }
@@ -160,6 +167,10 @@ func (e *Execution) advanceStreams(checksSignals bool) {
 func (s *stream) advance() (err error) {
 	if len(s.pending) == 0 && !s.hasEnded {
 		s.pending, err = s.producer.Next()
+		if input, isAwaited := errors.AsType[AwaitedInput](err); isAwaited {
+			s.isBlocked, s.awaited = true, unix.PollFd{Fd: int32(input), Events: unix.POLLIN}
+			return nil
+		}
 		if s.hasEnded = errors.Is(err, io.EOF); err != nil && !s.hasEnded {
 			return err
 		}
@@ -203,7 +214,7 @@ func (s *stream) pause() {
 	}
 	switch acceptedSize := s.writtenSize - s.pausedSize; {
 	case s.originalPipeSize == 0, acceptedSize == 0 && s.delay == maxStreamDelay:
-		s.isBlocked = true
+		s.isBlocked, s.awaited = true, unix.PollFd{Fd: int32(s.output), Events: unix.POLLOUT}
 		return
 	case acceptedSize < streamBufferBytes/8:
 		s.delay = min(2*s.delay, maxStreamDelay)

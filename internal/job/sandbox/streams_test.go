@@ -44,6 +44,11 @@ var streamedCommands = []string{
 	`paste <(zcat "$MOBULA_INPUT_FILE") <(zcat <"$MOBULA_INPUT_FILE") | cksum`, "sh -c 'zcat | wc -l'",
 	"set +e; (ulimit -f 100; exec zcat >reads 2>&1) 2>/dev/null; echo $?; wc -c <reads", "head -c 1 >/dev/null; zcat -f | cksum",
 	`bash -c 'zcat "$MOBULA_INPUT_FILE" missing.gz | wc -l'`, `export GZIP=-v; zcat | wc -l`,
+
+	`echo $(($(zcat | wc -l) / 4))`, "set +e; zcat | grep -c absent; echo ${PIPESTATUS[@]}", "trap : EXIT; zcat | md5sum - >sum; cat sum",
+	`{ printf first; zcat "$MOBULA_INPUT_FILE"; seq 30000; zcat; printf last; } | sha256sum`, "zcat | { sleep 0.02; wc -c; wc -l; }",
+	"set +e; zcat | { sleep 0.02; exec wc -l; } | true; echo ${PIPESTATUS[@]}", "zcat | { read -r; grep -vc A; }", "zcat | sed 1d | wc -l",
+	"if zcat | grep -c A >/dev/null; then echo found; fi",
 }
 
 func (f *fixture) newStreamSandbox(spec Spec) testSandbox {
@@ -168,14 +173,19 @@ func TestSuspendedDecompressorKeepsItsSignalsAndItsPipe(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
 	s, input := f.newStreamSandbox(Spec{}), compressBytes(generateReads(1, 50_000))
+	if runtime.GOARCH != "amd64" {
+		t.Skip("only amd64 suspends a process")
+	}
 	for command, expected := range map[string]string{
 		`exec 3< <(exec zcat /input/a.gz); read -r <&3; kill $!; wait $!; echo $?`:                                 "143\n",
 		`exec 3< <(exec zcat /input/a.gz); read -r <&3; kill -KILL $!; wait $!; echo $?`:                           "137\n",
 		`exec 3< <(exec zcat /input/a.gz); read -r <&3; kill -STOP $!; kill -CONT $!; wc -l <&3; wait $!; echo $?`: "49999\n0\n",
 		// The rest fits in the stream's pipe, but not in that of the program.
-		`zcat | { head -c 2900000 >/dev/null; sleep 0.1; }; echo ${PIPESTATUS[0]}`:  "141\n",
-		`zcat | head -c 2000000 >/dev/null; (($(wc -c) < 500000)) && echo consumed`: "consumed\n",
-		`for i in {1..6}; do zcat /input/a.gz | wc -l >$i & done; wait; sort -u ?`:  "50000\n",
+		`zcat | { head -c 2900000 >/dev/null; sleep 0.1; }; echo ${PIPESTATUS[0]}`:                    "141\n",
+		`zcat | head -c 2000000 >/dev/null; (($(wc -c) < 500000)) && echo consumed`:                   "consumed\n",
+		`{ zcat; sleep 0.1; grep -l libc /proc/$(pgrep -x wc)/maps >mapped; } | wc -l; wc -l <mapped`: "50000\n0\n",
+		`exec 3> >(exec wc -l); zcat >&3; kill $!; wait $!; echo $?`:                                  "143\n",
+		`for i in {1..6}; do zcat /input/a.gz | wc -l >$i & done; wait; sort -u ?`:                    "50000\n",
 	} {
 		s.requireTaskOutput(f.newDiskTask("bash -c '"+command+"'", input), expected)
 	}

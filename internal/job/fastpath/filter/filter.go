@@ -55,12 +55,15 @@ type program struct {
 
 const coreutilsMarker = "GNU coreutils"
 
+// grepOptions has the one that zgrep adds. It has no letter, and no effect on an accepted call.
+var grepOptions = map[string]string{"--label": "-\x00"}
+
 var programs = map[string]program{
 	"basename":  {marker: coreutilsMarker}, // See ComputeBasename.
 	"bgzip":     {"bgzip (htslib)", "cd", "@", nil, wholeInput, decompressorOptions},
 	"cat":       {coreutilsMarker, "", "", compileCat, anyBytes, nil},
 	"cut":       {coreutilsMarker, "s", "bcdf", compileCut, wholeLines, nil},
-	"grep":      {"bug-grep@gnu.org", "EFcoqv", "e", compileGrep, wholeLines, nil},
+	"grep":      {"bug-grep@gnu.org", "EFcoqv", "e\x00", compileGrep, wholeLines, grepOptions},
 	"gzip":      {"bug-gzip@gnu.org", "cdfqt", "", compileGzip, wholeInput, decompressorOptions},
 	"head":      {coreutilsMarker, "", "cn", compileHead, anyBytes, nil},
 	"md5sum":    {coreutilsMarker, "", "", compileMD5, anyBytes, nil},

@@ -1,6 +1,9 @@
 package filter
 
-import "bytes"
+import (
+	"bytes"
+	"slices"
+)
 
 // inputUnit is what each part of a filter's input must consist of, except for the last.
 type inputUnit int
@@ -29,6 +32,20 @@ func NewStream(name string, arguments []string, operand string) *Stream {
 		return nil
 	}
 	return &Stream{run: run, needsLines: unit == wholeLines, call: Call{Name: operand}}
+}
+
+// NewSummary returns nil unless the call, with all these arguments, reads all of stdin and only then prints one line.
+func NewSummary(name string, arguments []string) *Stream {
+	operand := ""
+	if last := len(arguments) - 1; last >= 0 && arguments[last] == "-" {
+		arguments, operand = arguments[:last], "-"
+	}
+	options, _ := programs[name].parseOptions(arguments)
+	isCount := name == "grep" && options.has('c') && !options.has('q')
+	if !isCount && !slices.Contains([]string{"wc", "md5sum", "sha256sum"}, name) {
+		return nil
+	}
+	return NewStream(name, arguments, operand)
 }
 
 // Process returns the output for the next part of the input. That is valid until the next call.

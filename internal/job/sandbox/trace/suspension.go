@@ -46,15 +46,17 @@ func (t *thread) runBeforeExit() {
 	}
 }
 
-// ReplaceWithExit overwrites the program's first instructions, so that it exits with status 0 after Resume.
-func (s *Suspension) ReplaceWithExit() (isReplaced bool) {
+// ReplaceWithExit overwrites the program's first instructions, so that it exits with status after Resume.
+func (s *Suspension) ReplaceWithExit(status int) (isReplaced bool) {
 	r, isRead := s.thread.getRegisters()
+	address := r.prepareExit(status)
+	s.thread.setRegisters(r)
 	var word uintptr
 	for index, value := range []byte(exitCode) {
 		word |= uintptr(value) << (8 * index)
 	}
 	_, _, errno := unix.RawSyscall6(unix.SYS_PTRACE,
-		unix.PTRACE_POKETEXT, uintptr(s.PID), uintptr(r.getProgramCounter()), word, uintptr(s.thread.key), 0)
+		unix.PTRACE_POKETEXT, uintptr(s.PID), uintptr(address), word, uintptr(s.thread.key), 0)
 	return isRead && errno == 0
 }
 
@@ -83,6 +85,13 @@ func (s *Suspension) ReadLink(name string) string {
 // ReadEnvironment returns the process's NAME=VALUE pairs.
 func (s *Suspension) ReadEnvironment() []string {
 	return strings.Split(s.thread.readProcFile("environ"), "\x00")
+}
+
+// HasPlainDescriptor reports whether a descriptor allows access, blocks, and needs no alignment or packets.
+func (s *Suspension) HasPlainDescriptor(descriptor int, access uint64) bool {
+	flags, err := strconv.ParseUint(getProcField(s.thread.readProcFile("fdinfo/"+strconv.Itoa(descriptor)), "flags"), 8, 64)
+	mode := flags & unix.O_ACCMODE
+	return err == nil && (mode == access || mode == unix.O_RDWR) && flags&(unix.O_NONBLOCK|unix.O_DIRECT|unix.O_PATH) == 0
 }
 
 // HasTracersLimits reports whether the process has the resource limits that it has inherited from the tracer.

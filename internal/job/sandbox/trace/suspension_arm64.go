@@ -3,4 +3,4 @@ package trace
 // exitCode is empty, which turns Tracer.Intercept off.
 const exitCode = ""
 
-func (r *registers) getProgramCounter() uint64 { return 0 }
+func (r *registers) prepareExit(int) uint64 { return 0 }
