@@ -749,9 +749,11 @@ type JobState struct {
 	// The highest epoch of a ResultBatch.
 	Epoch uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// RecoveryState.restore_count when the job was first opened.
-	RestoreCount  uint64 `protobuf:"varint,5,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreCount uint64 `protobuf:"varint,5,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
+	// The sum of the checksums of the IDs of the linked files that FormatFileID has named. Other files have a row each.
+	PublicationSum uint64 `protobuf:"fixed64,54,opt,name=publication_sum,json=publicationSum,proto3" json:"publication_sum,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *JobState) Reset() {
@@ -819,13 +821,27 @@ func (x *JobState) GetRestoreCount() uint64 {
 	return 0
 }
 
-// Reservation keeps a key from changing until its file is linked or released. It owns no blob.
+func (x *JobState) GetPublicationSum() uint64 {
+	if x != nil {
+		return x.PublicationSum
+	}
+	return 0
+}
+
+// Reservation keeps the keys that one entry has reserved from changing, each until its file is linked or released.
+// It owns no blob. A second row, with only job_id and file_states, has the later states.
 type Reservation struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Phase         uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	File          *StagedFile            `protobuf:"bytes,4,opt,name=file,proto3" json:"file,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	JobId    string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Phase    uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Files    []*StagedFile          `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	BucketId uint64                 `protobuf:"varint,6,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// As in FileBatch.
+	StagingBucketId uint64 `protobuf:"varint,7,opt,name=staging_bucket_id,json=stagingBucketId,proto3" json:"staging_bucket_id,omitempty"`
+	StagingPrefix   string `protobuf:"bytes,8,opt,name=staging_prefix,json=stagingPrefix,proto3" json:"staging_prefix,omitempty"`
+	// One byte for each file.
+	FileStates    []byte `protobuf:"bytes,9,opt,name=file_states,json=fileStates,proto3" json:"file_states,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -881,9 +897,37 @@ func (x *Reservation) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Reservation) GetFile() *StagedFile {
+func (x *Reservation) GetFiles() []*StagedFile {
 	if x != nil {
-		return x.File
+		return x.Files
+	}
+	return nil
+}
+
+func (x *Reservation) GetBucketId() uint64 {
+	if x != nil {
+		return x.BucketId
+	}
+	return 0
+}
+
+func (x *Reservation) GetStagingBucketId() uint64 {
+	if x != nil {
+		return x.StagingBucketId
+	}
+	return 0
+}
+
+func (x *Reservation) GetStagingPrefix() string {
+	if x != nil {
+		return x.StagingPrefix
+	}
+	return ""
+}
+
+func (x *Reservation) GetFileStates() []byte {
+	if x != nil {
+		return x.FileStates
 	}
 	return nil
 }
@@ -1660,18 +1704,24 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x12last_signed_unix_s\x18\x18 \x01(\x03R\x0flastSignedUnixS\x12\x19\n" +
 	"\bowner_id\x18\x19 \x01(\x04R\aownerId\x12.\n" +
 	"\x13has_removed_uploads\x18\x1a \x01(\bR\x11hasRemovedUploads\x12!\n" +
-	"\fstaged_bytes\x18\x1b \x01(\x03R\vstagedBytes\"\xa6\x01\n" +
+	"\fstaged_bytes\x18\x1b \x01(\x03R\vstagedBytes\"\xcf\x01\n" +
 	"\bJobState\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x123\n" +
 	"\x06counts\x18\x03 \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
-	"\rrestore_count\x18\x05 \x01(\x04R\frestoreCount\"\x81\x01\n" +
+	"\rrestore_count\x18\x05 \x01(\x04R\frestoreCount\x12'\n" +
+	"\x0fpublication_sum\x186 \x01(\x06R\x0epublicationSum\"\x9a\x02\n" +
 	"\vReservation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12/\n" +
-	"\x04file\x18\x04 \x01(\v2\x1b.mobula.metadata.StagedFileR\x04file\"\\\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x121\n" +
+	"\x05files\x18\x05 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x12\x1b\n" +
+	"\tbucket_id\x18\x06 \x01(\x04R\bbucketId\x12*\n" +
+	"\x11staging_bucket_id\x18\a \x01(\x04R\x0fstagingBucketId\x12%\n" +
+	"\x0estaging_prefix\x18\b \x01(\tR\rstagingPrefix\x12\x1f\n" +
+	"\vfile_states\x18\t \x01(\fR\n" +
+	"fileStatesJ\x04\b\x04\x10\x05\"\\\n" +
 	"\tResultRow\x125\n" +
 	"\x06naming\x18\x14 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12\x18\n" +
 	"\aresults\x18\x15 \x03(\fR\aresults\"J\n" +
@@ -1795,7 +1845,7 @@ var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	21, // 4: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
 	22, // 5: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
 	23, // 6: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	24, // 7: mobula.metadata.Reservation.file:type_name -> mobula.metadata.StagedFile
+	24, // 7: mobula.metadata.Reservation.files:type_name -> mobula.metadata.StagedFile
 	25, // 8: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
 	0,  // 9: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
 	26, // 10: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector

@@ -79,7 +79,7 @@ func (m *Machine) closeJob(id string) *metadatapb.JobState {
 // deleteResults keeps the closed state, so that a late scheduler cannot reopen the job.
 func (m *Machine) deleteResults(id string) {
 	if state := m.closeJob(id); len(state.Counts) > 0 || m.HasVersion(format.Version3) {
-		state.Counts = nil
+		state.Counts, state.PublicationSum = nil, 0
 		m.deleteRows(makeResultPrefix(id))
 	}
 }

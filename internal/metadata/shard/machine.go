@@ -60,7 +60,7 @@
 //	a job                          empty: the job is active
 //	I owner state <name> time job  empty: a listing with these filters has the job; I alone: all jobs are indexed
 //	t job                          JobState
-//	R bucket key                   Reservation
+//	R number [s]                   Reservation
 //	r <job> phase task             ResultRow, under its first task; a TaskResult in format version 1
 //	r <job> 2^31 publication       empty: the job has published this file
 //	r <job> ^phase chunk           a chunk of the bitmap of the ordinals that have a result
@@ -111,7 +111,7 @@ type Machine struct {
 	// deferredItemCount counts the results and parts in deferred.
 	deferredItemCount int
 	pending           pendingTable
-	reservations      map[objectKey]*metadatapb.Reservation
+	reservationTable
 	// exclusivePrefixes is the only state that Load does not rebuild.
 	exclusivePrefixes []exclusivePrefix
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.

@@ -8,6 +8,7 @@ import (
 // fencePlacement makes the shard reject new copies, and removals of surplus ones, that were planned under an earlier epoch.
 func (m *Machine) fencePlacement(epoch uint64) {
 	if epoch > m.header.PlacementEpoch {
+		m.stageFiles(func(WriteKey) bool { return true })
 		m.header.PlacementEpoch = epoch
 		m.putRow([]byte{tableHeader}, m.header)
 	}

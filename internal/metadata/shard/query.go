@@ -64,7 +64,10 @@ func (q *queryRun) dispatchQuery() {
 		q.answer.Counts = getRow[metadatapb.JobState](&q.rowReader, makeNameKey(tableJobState, operation.CountResults)).GetCounts()
 	case *metadatapb.Query_SumPublications:
 		prefix := makeResultKey(operation.SumPublications, publicationPhase, nil)
-		q.answer.Counts = []*metadatapb.PhaseCount{{}}
+		if q.answer.Counts = []*metadatapb.PhaseCount{{}}; len(q.query.Cursor) == 0 {
+			state := getRow[metadatapb.JobState](&q.rowReader, makeNameKey(tableJobState, operation.SumPublications))
+			q.answer.Counts[0].Succeeded = int64(state.GetPublicationSum())
+		}
 		q.scanPrefixPage(prefix, func(key, _ []byte) { q.answer.Counts[0].Succeeded += int64(checksum.Compute(key[len(prefix):])) })
 	case *metadatapb.Query_ListJobs:
 		q.listJobs(operation.ListJobs)

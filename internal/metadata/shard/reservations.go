@@ -1,8 +1,8 @@
 package shard
 
 // A task's files lie in other shards than its result, so they are published in two phases, with the result as the commit
-// record. The first phase reserves each key, and usually writes the file's staged object, which belongs to the same shard.
-// The second one renames that. It needs no space and has no condition, so it cannot fail. See journal/file-reservations.md.
+// record. The first phase reserves each key, and the second one links the file, whose blob belongs to the same shard.
+// That needs no space and has no condition, so it cannot fail. See journal/file-reservations.md.
 //
 // A reservation is an exclusive lock on its key, and excludes the holds that cover the key. So at the instant of a
 // barrier no pinned key is reserved, and its snapshot has either all of a task's files or none of them.
@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -25,20 +26,8 @@ const (
 	backupSnapshotTimeout = time.Minute
 )
 
-func makeReservationKey(key objectKey) []byte {
-	return makeKey(tableReservation, key.bucketID, key.key)
-}
-
 func makeStagedKey(batch *metadatapb.FileBatch, file *metadatapb.StagedFile) []byte {
 	return makeKey(tableObject, batch.StagingBucketId, batch.StagingPrefix+file.Id)
-}
-
-func (m *Machine) loadReservations() {
-	m.reservations = map[objectKey]*metadatapb.Reservation{}
-	m.scanPrefix([]byte{tableReservation}, func(key, value []byte) {
-		reservation := decodeRow[metadatapb.Reservation](&m.rowReader, key, value)
-		m.reservations[objectKey{parseNumber(key), string(key[numberKeySize:])}] = reservation
-	})
 }
 
 func validateFileBatch(bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch) error {
@@ -79,6 +68,7 @@ func (m *Machine) applyToFiles(
 	if batch.Epoch < m.getJobState(batch.JobId, false).Epoch {
 		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
 	}
+	defer m.saveReservations()
 	codes := make([]metadatapb.Code, len(batch.Files))
 	for index, file := range batch.Files {
 		codes[index] = apply(objectKey{bucketID, file.Key}, file)
@@ -92,10 +82,9 @@ func (m *Machine) applyToFiles(
 // findOwnReservation returns the reservation of key if it is that of file, and otherwise nil.
 func (m *Machine) findOwnReservation(
 	key objectKey, batch *metadatapb.FileBatch, file *metadatapb.StagedFile,
-) *metadatapb.Reservation {
-	reservation := m.reservations[key]
-	if reservation.GetJobId() == batch.JobId && reservation.GetFile().GetId() == file.Id {
-		return reservation
+) *fileReservation {
+	if own := m.reservations[key]; own != nil && own.group.JobId == batch.JobId && own.getFile().Id == file.Id {
+		return own
 	}
 	return nil
 }
@@ -109,21 +98,24 @@ func (m *Machine) reserveFiles(bucketID uint64, batch *metadatapb.FileBatch) *me
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
 	m.releaseOverdueBackups()
-	tickets := m.recordWriterReports(batch)
+	tickets, group := m.recordWriterReports(batch), newReservationGroup(bucketID, batch)
 	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
-		if m.findOwnReservation(key, batch, file) == nil {
-			code := m.checkReservation(key, batch, file)
-			if code == metadatapb.Code_CODE_OK {
-				code = tickets.ensureStagedObject(batch, file)
-			}
-			if code != metadatapb.Code_CODE_OK {
-				return code
-			}
+		if own := m.findOwnReservation(key, batch, file); own != nil {
+			// The new group has the epoch of this request.
+			state := *own.getState()
+			m.removeReservation(own)
+			m.addReservation(group, own.getFile(), state)
+			return metadatapb.Code_CODE_OK
 		}
-		file.Blob, file.Md5 = nil, nil
-		m.reservations[key] = &metadatapb.Reservation{JobId: batch.JobId, Phase: batch.Phase, Epoch: batch.Epoch, File: file}
-		m.putRow(makeReservationKey(key), m.reservations[key])
-		return metadatapb.Code_CODE_OK
+		state, code := m.checkReservation(key, batch, file)
+		if code != metadatapb.Code_CODE_OK {
+			return code
+		}
+		stagingState, code := tickets.acquireBlob(batch, file)
+		if code == metadatapb.Code_CODE_OK {
+			m.addReservation(group, file, state|stagingState)
+		}
+		return code
 	})
 }
 
@@ -141,68 +133,82 @@ func (m *Machine) releaseOverdueBackups() {
 	}
 }
 
+// checkReservation returns fileHasNewKey or zero.
 func (m *Machine) checkReservation(
 	key objectKey, batch *metadatapb.FileBatch, file *metadatapb.StagedFile,
-) metadatapb.Code {
+) (state byte, _ metadatapb.Code) {
 	isHeld := func(pin *pinState) bool { return m.holdsKey(pin, key.bucketID, key.key) }
 	switch {
 	case slices.ContainsFunc(m.getRecovery(false).Backups, lacksSnapshot):
-		return metadatapb.Code_CODE_BACKUP_PENDING
+		return 0, metadatapb.Code_CODE_BACKUP_PENDING
 	case m.reservations[key] != nil || m.pending.queues[key] != nil:
-		return metadatapb.Code_CODE_DEFERRED
+		return 0, metadatapb.Code_CODE_DEFERRED
 	case len(m.reservations) >= maxReservationCount:
-		return metadatapb.Code_CODE_OVERLOADED
+		return 0, metadatapb.Code_CODE_OVERLOADED
 	case !batch.WaitsForHolds && slices.ContainsFunc(m.holds, isHeld):
-		return metadatapb.Code_CODE_KEY_HELD
+		return 0, metadatapb.Code_CODE_KEY_HELD
 	}
 	current := getRow[metadatapb.Object](&m.rowReader, makeKey(tableObject, key.bucketID, key.key))
 	// No condition lets a task replace another task's output.
-	if current.GetAttributes().GetProvenance().GetJobId() == batch.JobId || m.checkCondition(file.Condition, current) != nil {
-		return metadatapb.Code_CODE_PRECONDITION_FAILED
+	isOwnOutput := current.GetAttributes().GetProvenance().GetJobId() == batch.JobId
+	if isOwnOutput || m.checkCondition(file.Condition, current) != nil {
+		return 0, metadatapb.Code_CODE_PRECONDITION_FAILED
 	}
-	return metadatapb.Code_CODE_OK
+	if current == nil {
+		state = fileHasNewKey
+	}
+	return state, metadatapb.Code_CODE_OK
 }
 
 // linkFiles publishes each file once. A file gets CODE_NO_SUCH_KEY only if a restore or the job's closing has preceded it.
 func (m *Machine) linkFiles(bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch) *metadatapb.Outcome {
 	defer m.grantQueuedHolds()
 	return m.applyToFiles(bucket.Id, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
-		publicationKey := makePublicationKey(batch.JobId, file.Id)
-		if reservation := m.findOwnReservation(key, batch, file); reservation != nil {
-			m.endReservation(key)
-			if m.renameStagedObject(bucket, batch, reservation.File) {
-				m.putValue(publicationKey, nil)
-				return metadatapb.Code_CODE_OK
-			}
+		own, hasTicketID := m.findOwnReservation(key, batch, file), metadatapb.IsTicketFileID(file.Id)
+		switch {
+		case own != nil && !m.linkFile(bucket, own):
+			return metadatapb.Code_CODE_NO_SUCH_KEY
+		case own != nil && hasTicketID:
+			m.getJobState(batch.JobId, true).PublicationSum += checksum.Compute([]byte(file.Id))
+		case own != nil:
+			m.putValue(makePublicationKey(batch.JobId, file.Id), nil)
+		// Nothing but a link or a restore ends the reservation of a committed result. The job's end compares the sum.
+		case hasTicketID && m.isJobEndedByRestore(batch.JobId),
+			!hasTicketID && !m.hasRow(makePublicationKey(batch.JobId, file.Id)):
+			return metadatapb.Code_CODE_NO_SUCH_KEY
 		}
-		if m.hasRow(publicationKey) {
-			return metadatapb.Code_CODE_OK
-		}
-		return metadatapb.Code_CODE_NO_SUCH_KEY
+		return metadatapb.Code_CODE_OK
 	})
 }
 
-// renameStagedObject moves a record to a later key of tableObject, so a scan of all blobs that is under way still meets it.
-func (m *Machine) renameStagedObject(
-	bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch, file *metadatapb.StagedFile,
-) bool {
-	stagedKey, key := makeStagedKey(batch, file), makeKey(tableObject, bucket.Id, file.Key)
-	staged := getRow[metadatapb.Object](&m.rowReader, stagedKey)
-	if staged == nil {
-		return false
+// linkFile ends a reservation. A staged record moves to a later key of tableObject, so a scan of all blobs that is under
+// way still meets it.
+func (m *Machine) linkFile(bucket *metadatapb.BucketRef, reservation *fileReservation) (isLinked bool) {
+	file, state := reservation.getFile(), *reservation.getState()
+	m.removeReservation(reservation)
+	object := &metadatapb.Object{
+		Key: file.Key, Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: max(file.ModifiedUnixMs, m.header.ClockUnixMs),
+		Attributes: file.Attributes, Siblings: file.Siblings,
 	}
-	countVersion(m.getBucket(batch.StagingBucketId, true), staged, -1)
-	m.deleteRow(stagedKey)
-
-	current := getRow[metadatapb.Object](&m.rowReader, key)
+	if state&fileIsStaged != 0 {
+		stagedKey := reservation.makeStagedKey()
+		staged := getRow[metadatapb.Object](&m.rowReader, stagedKey)
+		if staged == nil {
+			return false
+		}
+		countVersion(m.getBucket(reservation.group.StagingBucketId, true), staged, -1)
+		m.deleteRow(stagedKey)
+		object.Blob, object.Md5, object.PartCount, object.PartRuns = staged.Blob, staged.Md5, staged.PartCount, staged.PartRuns
+	}
+	key := makeKey(tableObject, bucket.Id, file.Key)
+	var current *metadatapb.Object
+	if state&fileHasNewKey == 0 {
+		current = getRow[metadatapb.Object](&m.rowReader, key)
+	}
 	if file.Condition.GetKeepsTags() && file.Attributes != nil {
 		file.Attributes.Tags = current.GetAttributes().GetTags()
 	}
-	m.replaceObject(bucket, key, current, &metadatapb.Object{
-		Key: file.Key, Blob: staged.Blob, Md5: staged.Md5, PartCount: staged.PartCount, PartRuns: staged.PartRuns,
-		ModifiedUnixMs: max(file.ModifiedUnixMs, m.header.ClockUnixMs), Attributes: file.Attributes,
-		Siblings: file.Siblings,
-	})
+	m.replaceObject(bucket, key, current, object)
 	return true
 }
 
@@ -211,8 +217,8 @@ func (m *Machine) releaseFiles(bucketID uint64, batch *metadatapb.FileBatch) *me
 	defer m.grantQueuedHolds()
 	tickets := m.recordWriterReports(batch)
 	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
-		if m.findOwnReservation(key, batch, file) != nil {
-			m.endReservation(key)
+		if own := m.findOwnReservation(key, batch, file); own != nil {
+			m.releaseReservation(own)
 		}
 		if batch.DeletesStagedObjects {
 			tickets.discardFile(batch, file)
@@ -242,16 +248,12 @@ func (m *Machine) releaseJobReservations(jobID string) {
 }
 
 func (m *Machine) endReservations(isSelected func(*metadatapb.Reservation) bool) (hasEndedAny bool) {
-	for key, reservation := range m.reservations {
-		if isSelected(reservation) {
-			m.endReservation(key)
+	for _, reservation := range m.reservations {
+		if isSelected(reservation.group.Reservation) {
+			m.releaseReservation(reservation)
 			hasEndedAny = true
 		}
 	}
+	m.saveReservations()
 	return hasEndedAny
-}
-
-func (m *Machine) endReservation(key objectKey) {
-	delete(m.reservations, key)
-	m.deleteRow(makeReservationKey(key))
 }

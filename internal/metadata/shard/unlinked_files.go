@@ -1,7 +1,10 @@
 package shard
 
-// A task's node stores the copies of its files and keeps their tickets open, as it does for stdout. The entry that
-// reserves a file's key decides the ticket and writes the staged object, so a file needs no commit of its own.
+// A task's node stores the copies of its files and keeps their tickets open, as it does for stdout. A reservation decides
+// the ticket, and its link writes the record, so a file needs no commit and no row of its own but the final ones.
+//
+// Until then the blob is a write in progress, which only its open ticket and the placement epoch protect. So the entry
+// that closes that ticket, or raises the epoch, first makes the blob a staged object, which maintenance knows.
 
 import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -41,28 +44,56 @@ func (t fileTickets) findUndecidedTicket(file *metadatapb.StagedFile) (state *by
 	return &writer.States[position]
 }
 
-// ensureStagedObject writes the staged object of file unless that exists.
-func (t fileTickets) ensureStagedObject(batch *metadatapb.FileBatch, file *metadatapb.StagedFile) metadatapb.Code {
-	key, state := makeStagedKey(batch, file), t.findUndecidedTicket(file)
-	staged := &metadatapb.Object{Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: file.ModifiedUnixMs}
-	if state == nil {
-		staged = getRow[metadatapb.Object](&t.rowReader, key)
+// acquireBlob decides the ticket of file, or else finds its staged object and returns fileIsStaged.
+func (t fileTickets) acquireBlob(batch *metadatapb.FileBatch, file *metadatapb.StagedFile) (state byte, _ metadatapb.Code) {
+	stored, ticketState := file.Blob, t.findUndecidedTicket(file)
+	if ticketState == nil {
+		staged := getRow[metadatapb.Object](&t.rowReader, makeStagedKey(batch, file))
 		if staged == nil || isObsoleteIntermediate(t.getRecovery(false), staged) {
-			return metadatapb.Code_CODE_NO_SUCH_KEY
+			return 0, metadatapb.Code_CODE_NO_SUCH_KEY
 		}
+		stored = staged.Blob
 	}
 	switch {
-	case len(staged.Blob.Copies) < int(batch.MinCopyCount) && !staged.Blob.IsInline():
-		return metadatapb.Code_CODE_NO_SUCH_KEY
-	case state == nil:
-		return metadatapb.Code_CODE_OK
+	case len(stored.Copies) < int(batch.MinCopyCount) && !stored.IsInline():
+		return 0, metadatapb.Code_CODE_NO_SUCH_KEY
+	case ticketState == nil:
+		return fileIsStaged, metadatapb.Code_CODE_OK
 	case file.PlacementEpoch < t.header.PlacementEpoch:
-		return metadatapb.Code_CODE_STALE_PLACEMENT
+		return 0, metadatapb.Code_CODE_STALE_PLACEMENT
 	}
-	*state = sequenceSucceeded
+	*ticketState = sequenceSucceeded
+	return 0, metadatapb.Code_CODE_OK
+}
+
+// stageFile writes the staged object of a reserved file. It accepts nil. saveReservations must follow.
+func (m *Machine) stageFile(reservation *fileReservation) {
+	if reservation == nil {
+		return
+	}
+	file := reservation.getFile()
 	// Only this ticket can write the key. That need not hash to this shard, since nothing looks it up.
-	t.replaceObject(&metadatapb.BucketRef{Id: batch.StagingBucketId}, key, nil, staged)
-	return metadatapb.Code_CODE_OK
+	staged := &metadatapb.Object{Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: file.ModifiedUnixMs}
+	m.replaceObject(&metadatapb.BucketRef{Id: reservation.group.StagingBucketId}, reservation.makeStagedKey(), nil, staged)
+	delete(m.unstagedFiles, reservation.getTicket())
+	m.setFileState(reservation, fileIsStaged)
+}
+
+func (m *Machine) stageFiles(isSelected func(ticket WriteKey) bool) {
+	for ticket, reservation := range m.unstagedFiles {
+		if isSelected(ticket) {
+			m.stageFile(reservation)
+		}
+	}
+	m.saveReservations()
+}
+
+// releaseReservation ends one without a link. The ticket of a file that is not staged is undecided again.
+func (m *Machine) releaseReservation(reservation *fileReservation) {
+	if ticket := reservation.getTicket(); *reservation.getState()&fileIsStaged == 0 {
+		m.setSequenceState(&metadatapb.Mutation{Writer: ticket.Writer, Sequence: ticket.Sequence}, sequenceUndecided)
+	}
+	m.removeReservation(reservation)
 }
 
 // discardFile deletes the staged object of file, or else the copies that would have become that.

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -25,7 +26,7 @@ func (s *reservationScenario) releaseFiles(batch *metadatapb.FileBatch, deletesS
 	require.Nil(s.t, s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: batch}}))
 }
 
-func TestReservationStagesAnUnlinkedFileOnce(t *testing.T) {
+func TestUnlinkedFileCanBeReservedAgainUntilItsLink(t *testing.T) {
 	s := newReservationScenario(t)
 	for range 2 {
 		require.Nil(t, s.reserveFiles(s.newUnlinkedBatch()))
@@ -33,8 +34,7 @@ func TestReservationStagesAnUnlinkedFileOnce(t *testing.T) {
 		s.releaseFiles(s.newUnlinkedBatch(), false)
 	}
 	batch := s.newUnlinkedBatch()
-	batch.Writers[0].Progress = &metadatapb.Progress{Revision: 2, Mark: 2}
-	require.Nil(t, s.reserveFiles(batch), "the staged object outlasts its ticket")
+	require.Nil(t, s.reserveFiles(batch))
 	require.Nil(t, s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: batch}}))
 	s.releaseFiles(s.newUnlinkedBatch(), true)
 	require.Len(t, s.findObject("a").Blob.Copies, 2)
@@ -80,4 +80,36 @@ func TestReservationRefusesCopiesOfAnOlderPlacement(t *testing.T) {
 	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_STALE_PLACEMENT}, s.reserveFiles(batch).GetResultCodes())
 	batch.Files[0].PlacementEpoch = 3
 	require.Nil(t, s.reserveFiles(batch))
+}
+
+// Each of these events would otherwise let maintenance delete or overlook the copies of a committed result's file.
+func TestReservedFileIsStagedBeforeItsProtectionEnds(t *testing.T) {
+	for name, newEvent := range map[string]func(*metadatapb.FileBatch) *metadatapb.Mutation{
+		"closed ticket": func(batch *metadatapb.FileBatch) *metadatapb.Mutation {
+			batch.Files, batch.Writers[0].Progress = nil, &metadatapb.Progress{Revision: 2, Mark: 2}
+			return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: batch}}
+		},
+		"expired writer": func(batch *metadatapb.FileBatch) *metadatapb.Mutation {
+			return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ExpireWriter{ExpireWriter: batch.Writers[0].Writer}}
+		},
+		"placement fence": func(*metadatapb.FileBatch) *metadatapb.Mutation {
+			return &metadatapb.Mutation{Operation: &metadatapb.Mutation_FencePlacement{FencePlacement: 3}}
+		},
+	} {
+		s := newReservationScenario(t)
+		require.Nil(t, s.reserveFiles(s.newUnlinkedBatch()))
+		require.Empty(t, s.dumpRows(tableCopy, tableCopy))
+		s.applyOperation(newEvent(s.newUnlinkedBatch()))
+		require.Len(t, s.dumpRows(tableCopy, tableCopy), 2, name)
+		require.Nil(t, s.reserveFiles(s.newUnlinkedBatch()), name)
+		for range 2 {
+			link := &metadatapb.Mutation_LinkFiles{LinkFiles: s.newUnlinkedBatch()}
+			require.Nil(t, s.applyOperation(&metadatapb.Mutation{Operation: link}), name)
+		}
+		require.Len(t, s.dumpRows(tableObject, tableObject), 1, name)
+		require.Len(t, s.findObject("a").Blob.Copies, 2, name)
+		require.Empty(t, s.dumpRows(tableReservation, tableReservation), name)
+		id := s.newUnlinkedBatch().Files[0].Id
+		require.Equal(t, checksum.Compute([]byte(id)), s.machine.getJobState("job", false).PublicationSum, name)
+	}
 }

@@ -68,8 +68,11 @@ func (m *Machine) recordProgress(command *metadatapb.Command) bool {
 			states[position] = state
 		} else if state == sequenceHasOutcome {
 			m.deleteRow(makeSequenceKey(tableOutcome, writer.Id, sequence))
+		} else if len(m.unstagedFiles) > 0 {
+			m.stageFile(m.unstagedFiles[WriteKey{writer.Id, sequence}])
 		}
 	}
+	m.saveReservations()
 	writer.Progress, writer.States = next, states
 	return true
 }
@@ -112,6 +115,7 @@ func (m *Machine) recordOutcome(mutation *metadatapb.Mutation, outcome *metadata
 
 // expireWriter closes all of a writer's sequences for good, whether or not the shard has heard from it.
 func (m *Machine) expireWriter(id uint64) {
+	m.stageFiles(func(ticket WriteKey) bool { return ticket.Writer == id })
 	m.scanPrefix(makeKey(tableOutcome, id, ""), func(key, _ []byte) { m.deleteRow(key) })
 	m.deleteCachedRow(makeKey(tableWriter, id, ""))
 	m.putValue(makeKey(tableExpiredWriter, id, ""), nil)
