@@ -2775,9 +2775,11 @@ func (x *CompleteUpload) GetCondition() *Condition {
 
 // AddPinKeys adds named keys to a pin before its first hold.
 type AddPinKeys struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SnapshotId    string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
-	Keys          []*NamedKey            `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	Keys       []*NamedKey            `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Since format version 4. All of a pin's keys in one bucket are in blocks, or none.
+	Blocks        []*KeyBlock `protobuf:"bytes,3,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2826,6 +2828,82 @@ func (x *AddPinKeys) GetKeys() []*NamedKey {
 	return nil
 }
 
+func (x *AddPinKeys) GetBlocks() []*KeyBlock {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+// KeyBlock has consecutive keys of a pin, which are only for lookups. See KeyBlock.AddKey.
+type KeyBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Bucket        *BucketRef             `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	First         string                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last          string                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Keys          []byte                 `protobuf:"bytes,4,opt,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyBlock) Reset() {
+	*x = KeyBlock{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyBlock) ProtoMessage() {}
+
+func (x *KeyBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyBlock.ProtoReflect.Descriptor instead.
+func (*KeyBlock) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *KeyBlock) GetBucket() *BucketRef {
+	if x != nil {
+		return x.Bucket
+	}
+	return nil
+}
+
+func (x *KeyBlock) GetFirst() string {
+	if x != nil {
+		return x.First
+	}
+	return ""
+}
+
+func (x *KeyBlock) GetLast() string {
+	if x != nil {
+		return x.Last
+	}
+	return ""
+}
+
+func (x *KeyBlock) GetKeys() []byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
 // BeginHold is the first phase of the barrier.
 type BeginHold struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2847,7 +2925,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2859,7 +2937,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2872,7 +2950,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -2943,7 +3021,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2955,7 +3033,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2968,7 +3046,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -3006,7 +3084,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3018,7 +3096,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3031,7 +3109,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -3064,7 +3142,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3076,7 +3154,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3089,7 +3167,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -3110,7 +3188,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3122,7 +3200,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3135,7 +3213,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -3190,7 +3268,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3202,7 +3280,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3215,7 +3293,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -3315,7 +3393,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3405,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3418,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -3379,7 +3457,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3391,7 +3469,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3404,7 +3482,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -3462,7 +3540,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3474,7 +3552,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3487,7 +3565,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -3750,12 +3828,18 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\tupload_id\x18\x01 \x01(\tR\buploadId\x122\n" +
 	"\x05parts\x18\x02 \x03(\v2\x1c.mobula.metadata.PartVersionR\x05parts\x12/\n" +
 	"\x06object\x18\x03 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x128\n" +
-	"\tcondition\x18\x04 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\"\\\n" +
+	"\tcondition\x18\x04 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\"\x8f\x01\n" +
 	"\n" +
 	"AddPinKeys\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12-\n" +
-	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\"\xcb\x02\n" +
+	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\x121\n" +
+	"\x06blocks\x18\x03 \x03(\v2\x19.mobula.metadata.KeyBlockR\x06blocks\"|\n" +
+	"\bKeyBlock\x122\n" +
+	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\x12\x12\n" +
+	"\x04keys\x18\x04 \x01(\fR\x04keys\"\xcb\x02\n" +
 	"\tBeginHold\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12\x18\n" +
@@ -3871,7 +3955,7 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(Verdict)(0),                // 0: mobula.metadata.Verdict
 	(Code)(0),                   // 1: mobula.metadata.Code
@@ -3903,34 +3987,35 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*PartVersion)(nil),         // 27: mobula.metadata.PartVersion
 	(*CompleteUpload)(nil),      // 28: mobula.metadata.CompleteUpload
 	(*AddPinKeys)(nil),          // 29: mobula.metadata.AddPinKeys
-	(*BeginHold)(nil),           // 30: mobula.metadata.BeginHold
-	(*EndHold)(nil),             // 31: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),          // 32: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),            // 33: mobula.metadata.CopyList
-	(*PhaseCount)(nil),          // 34: mobula.metadata.PhaseCount
-	(*Outcome)(nil),             // 35: mobula.metadata.Outcome
-	(*Reply)(nil),               // 36: mobula.metadata.Reply
-	(*ProposeRequest)(nil),      // 37: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil),     // 38: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),         // 39: mobula.blob.Copy
-	(*BucketRef)(nil),           // 40: mobula.metadata.BucketRef
-	(*Upload)(nil),              // 41: mobula.metadata.Upload
-	(*Job)(nil),                 // 42: mobula.metadata.Job
-	(*RecoveryChange)(nil),      // 43: mobula.metadata.RecoveryChange
-	(*Object)(nil),              // 44: mobula.metadata.Object
-	(*Condition)(nil),           // 45: mobula.metadata.Condition
-	(*TaskResult)(nil),          // 46: mobula.metadata.TaskResult
-	(*OutputNaming)(nil),        // 47: mobula.metadata.OutputNaming
-	(*Provenance)(nil),          // 48: mobula.metadata.Provenance
-	(*blobpb.Blob)(nil),         // 49: mobula.blob.Blob
-	(*blobpb.WriteID)(nil),      // 50: mobula.blob.WriteID
-	(*Attributes)(nil),          // 51: mobula.metadata.Attributes
-	(*Siblings)(nil),            // 52: mobula.metadata.Siblings
-	(*Pair)(nil),                // 53: mobula.metadata.Pair
-	(*Part)(nil),                // 54: mobula.metadata.Part
-	(*NamedKey)(nil),            // 55: mobula.metadata.NamedKey
-	(*Selector)(nil),            // 56: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 57: mobula.metadata.SuffixRule
+	(*KeyBlock)(nil),            // 30: mobula.metadata.KeyBlock
+	(*BeginHold)(nil),           // 31: mobula.metadata.BeginHold
+	(*EndHold)(nil),             // 32: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),          // 33: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),            // 34: mobula.metadata.CopyList
+	(*PhaseCount)(nil),          // 35: mobula.metadata.PhaseCount
+	(*Outcome)(nil),             // 36: mobula.metadata.Outcome
+	(*Reply)(nil),               // 37: mobula.metadata.Reply
+	(*ProposeRequest)(nil),      // 38: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil),     // 39: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),         // 40: mobula.blob.Copy
+	(*BucketRef)(nil),           // 41: mobula.metadata.BucketRef
+	(*Upload)(nil),              // 42: mobula.metadata.Upload
+	(*Job)(nil),                 // 43: mobula.metadata.Job
+	(*RecoveryChange)(nil),      // 44: mobula.metadata.RecoveryChange
+	(*Object)(nil),              // 45: mobula.metadata.Object
+	(*Condition)(nil),           // 46: mobula.metadata.Condition
+	(*TaskResult)(nil),          // 47: mobula.metadata.TaskResult
+	(*OutputNaming)(nil),        // 48: mobula.metadata.OutputNaming
+	(*Provenance)(nil),          // 49: mobula.metadata.Provenance
+	(*blobpb.Blob)(nil),         // 50: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),      // 51: mobula.blob.WriteID
+	(*Attributes)(nil),          // 52: mobula.metadata.Attributes
+	(*Siblings)(nil),            // 53: mobula.metadata.Siblings
+	(*Pair)(nil),                // 54: mobula.metadata.Pair
+	(*Part)(nil),                // 55: mobula.metadata.Part
+	(*NamedKey)(nil),            // 56: mobula.metadata.NamedKey
+	(*Selector)(nil),            // 57: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 58: mobula.metadata.SuffixRule
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
@@ -3938,8 +4023,8 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
 	5,  // 3: mobula.metadata.Attempt.unidentified:type_name -> mobula.metadata.UnidentifiedRequest
 	0,  // 4: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	39, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	40, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	40, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	41, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
 	11, // 7: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
 	12, // 8: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
 	14, // 9: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
@@ -3947,72 +4032,74 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	22, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
 	23, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
 	24, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	41, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	42, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
 	26, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
 	28, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
 	25, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
 	29, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	30, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	31, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	42, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	31, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	32, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	43, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
 	15, // 22: mobula.metadata.Mutation.index_jobs:type_name -> mobula.metadata.IndexJobs
-	32, // 23: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	33, // 24: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	33, // 23: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	34, // 24: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
 	6,  // 25: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
 	7,  // 26: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
 	18, // 27: mobula.metadata.Mutation.reserve_files:type_name -> mobula.metadata.FileBatch
 	18, // 28: mobula.metadata.Mutation.link_files:type_name -> mobula.metadata.FileBatch
 	18, // 29: mobula.metadata.Mutation.release_files:type_name -> mobula.metadata.FileBatch
 	18, // 30: mobula.metadata.Mutation.release_old_reservations:type_name -> mobula.metadata.FileBatch
-	43, // 31: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
+	44, // 31: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
 	4,  // 32: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
-	44, // 33: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	45, // 34: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	45, // 35: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	45, // 33: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	46, // 34: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	46, // 35: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
 	13, // 36: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	46, // 37: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	44, // 38: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	42, // 39: mobula.metadata.IndexJobs.jobs:type_name -> mobula.metadata.Job
-	47, // 40: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
-	48, // 41: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
-	49, // 42: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
-	50, // 43: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	47, // 37: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	45, // 38: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	43, // 39: mobula.metadata.IndexJobs.jobs:type_name -> mobula.metadata.Job
+	48, // 40: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	49, // 41: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	50, // 42: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	51, // 43: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
 	9,  // 44: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
 	21, // 45: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
 	19, // 46: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
 	9,  // 47: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
 	21, // 48: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
 	19, // 49: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
-	45, // 50: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
-	51, // 51: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
-	52, // 52: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
-	49, // 53: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
-	53, // 54: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	40, // 55: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	46, // 50: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
+	52, // 51: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
+	53, // 52: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
+	50, // 53: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
+	54, // 54: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	41, // 55: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
 	25, // 56: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	54, // 57: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	50, // 58: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	55, // 57: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	51, // 58: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
 	27, // 59: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	44, // 60: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	45, // 61: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	55, // 62: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	56, // 63: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	55, // 64: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	57, // 65: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	49, // 66: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	39, // 67: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	39, // 68: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 69: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	44, // 70: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	34, // 71: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 72: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	35, // 73: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 74: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	75, // [75:75] is the sub-list for method output_type
-	75, // [75:75] is the sub-list for method input_type
-	75, // [75:75] is the sub-list for extension type_name
-	75, // [75:75] is the sub-list for extension extendee
-	0,  // [0:75] is the sub-list for field type_name
+	45, // 60: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	46, // 61: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	56, // 62: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	30, // 63: mobula.metadata.AddPinKeys.blocks:type_name -> mobula.metadata.KeyBlock
+	41, // 64: mobula.metadata.KeyBlock.bucket:type_name -> mobula.metadata.BucketRef
+	57, // 65: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	56, // 66: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	58, // 67: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	50, // 68: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	40, // 69: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	40, // 70: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 71: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	45, // 72: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	35, // 73: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 74: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	36, // 75: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 76: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	77, // [77:77] is the sub-list for method output_type
+	77, // [77:77] is the sub-list for method input_type
+	77, // [77:77] is the sub-list for extension type_name
+	77, // [77:77] is the sub-list for extension extendee
+	0,  // [0:77] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -4064,7 +4151,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1044,10 +1044,12 @@ func (x *ResultCursor) GetOpenRows() [][]byte {
 
 // KeyRange bounds a pin's named keys in one bucket, inclusively.
 type KeyRange struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	BucketId      uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	First         string                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
-	Last          string                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	BucketId uint64                 `protobuf:"varint,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	First    string                 `protobuf:"bytes,2,opt,name=first,proto3" json:"first,omitempty"`
+	Last     string                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	// Each row has a KeyBlock, under its last key.
+	HasBlocks     bool `protobuf:"varint,4,opt,name=has_blocks,json=hasBlocks,proto3" json:"has_blocks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1101,6 +1103,13 @@ func (x *KeyRange) GetLast() string {
 		return x.Last
 	}
 	return ""
+}
+
+func (x *KeyRange) GetHasBlocks() bool {
+	if x != nil {
+		return x.HasBlocks
+	}
+	return false
 }
 
 // Pin is one shard's part of a snapshot.
@@ -1728,11 +1737,13 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\fResultCursor\x12\x1d\n" +
 	"\n" +
 	"after_task\x18\x01 \x01(\fR\tafterTask\x12\x1b\n" +
-	"\topen_rows\x18\x02 \x03(\fR\bopenRows\"Q\n" +
+	"\topen_rows\x18\x02 \x03(\fR\bopenRows\"p\n" +
 	"\bKeyRange\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\tR\x05first\x12\x12\n" +
-	"\x04last\x18\x03 \x01(\tR\x04last\"\xce\x03\n" +
+	"\x04last\x18\x03 \x01(\tR\x04last\x12\x1d\n" +
+	"\n" +
+	"has_blocks\x18\x04 \x01(\bR\thasBlocks\"\xce\x03\n" +
 	"\x03Pin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12\x16\n" +
