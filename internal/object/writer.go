@@ -27,6 +27,8 @@ type WriteOptions struct {
 	LocalCopy bool
 	// Destination is set if the record will be renamed.
 	Destination Destination
+	// OmitsMD5 is for a hidden object, whose ETag nobody sees. Its digest has an empty MD5.
+	OmitsMD5 bool
 }
 
 // Digest summarizes a Writer's bytes.
@@ -46,6 +48,7 @@ type Writer struct {
 	ctx       context.Context
 	copies    copySet
 	sizeHint  int64
+	omitsMD5  bool
 	preferred []rpc.NodeID
 
 	// current receives input while spare, the previous chunk, is being hashed.
@@ -67,7 +70,7 @@ type Writer struct {
 // NewWriter returns a Writer for a new version of key. The caller must close it.
 func (s *Service) NewWriter(ctx context.Context, bucket *clusterpb.Bucket, key string, options WriteOptions) *Writer {
 	w := &Writer{ctx: ctx, copies: s.openCopySet(bucket, key, options.Destination), sizeHint: options.SizeHint, current: allocateBuffer(options.SizeHint)}
-	if options.LocalCopy {
+	if w.omitsMD5 = options.OmitsMD5; options.LocalCopy {
 		w.preferred = []rpc.NodeID{s.Member.GetTransport().Self().ID}
 	}
 	return w
@@ -163,7 +166,9 @@ func (w *Writer) extendBuffer(count int) {
 // streamChunk sends chunk. MD5, the slowest step, runs beside the send and the next read.
 func (w *Writer) streamChunk(chunk []byte) {
 	w.hashing.Wait()
-	w.hashing.Go(func() { w.md5.Write(chunk) })
+	if !w.omitsMD5 {
+		w.hashing.Go(func() { w.md5.Write(chunk) })
+	}
 	w.digest.Size += int64(len(chunk))
 	w.digest.Checksum = checksum.Update(w.digest.Checksum, chunk)
 	w.err = w.large.writeChunk(chunk)
@@ -173,6 +178,8 @@ func (w *Writer) streamChunk(chunk []byte) {
 func (w *Writer) Finish() Digest {
 	switch data := w.current.data; {
 	case w.digest.MD5 != nil:
+	case w.large == nil && w.omitsMD5:
+		w.digest = Digest{Size: int64(len(data)), MD5: []byte{}, Checksum: checksum.Compute(data)}
 	case w.large == nil:
 		sum := md5.Sum(data)
 		w.digest = Digest{Size: int64(len(data)), MD5: sum[:], Checksum: checksum.Compute(data)}
@@ -184,7 +191,9 @@ func (w *Writer) Finish() Digest {
 			w.md5.Write(data)
 		}
 		w.hashing.Wait()
-		w.digest.MD5 = w.md5.Sum(nil)
+		if w.digest.MD5 = []byte{}; !w.omitsMD5 {
+			w.digest.MD5 = w.md5.Sum(nil)
+		}
 	}
 	return w.digest
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -47,7 +48,8 @@ func (o *taskOutput) Write(data []byte) (int, error) {
 			return len(data), nil
 		}
 		bucket, key := jobplan.GetOutputLocation(o.attempt.job.plan, &o.attempt.task)
-		o.writer = o.objects.NewWriter(o.attempt.ctx, bucket, key, object.WriteOptions{SizeHint: -1, LocalCopy: true})
+		options := object.WriteOptions{SizeHint: -1, LocalCopy: true, OmitsMD5: cluster.IsIntermediateBucket(bucket.Id)}
+		o.writer = o.objects.NewWriter(o.attempt.ctx, bucket, key, options)
 		if _, err := o.writer.Write(o.inline); err != nil {
 			return 0, err
 		}

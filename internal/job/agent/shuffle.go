@@ -2,8 +2,10 @@ package agent
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
+	"slices"
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/checksum"
@@ -50,18 +52,18 @@ func newPartitioner(partitionCount int, spill *spool) *partitioner {
 func (p *partitioner) Write(data []byte) (int, error) {
 	_, _ = p.detector.Write(data)
 	for remainder := data; len(remainder) > 0 && p.err == nil; {
-		line, next, isComplete := bytes.Cut(remainder, []byte{'\n'})
-		remainder = next
-		switch {
-		case len(p.partialLine)+len(line) > maxLineSize:
+		end := bytes.IndexByte(remainder, '\n') + 1
+		line := remainder[:cmp.Or(end, len(remainder))]
+		switch remainder = remainder[len(line):]; {
+		case len(p.partialLine)+len(line)-min(end, 1) > maxLineSize:
 			p.err = errLineTooLong
-		case !isComplete:
+		case end == 0:
 			p.partialLine = append(p.partialLine, line...)
 		case len(p.partialLine) > 0:
-			p.err = p.addLine(append(p.partialLine, line...), "\n")
+			p.err = p.addLine(append(p.partialLine, line...))
 			p.partialLine = p.partialLine[:0]
 		default:
-			p.err = p.addLine(line, "\n")
+			p.err = p.addLine(line)
 		}
 	}
 	if p.err != nil {
@@ -70,10 +72,14 @@ func (p *partitioner) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (p *partitioner) addLine(line []byte, terminator string) error {
-	partition := &p.partitions[computePartition(line, len(p.partitions))]
-	*partition = append(append(*partition, line...), terminator...)
-	if p.bufferedSize += len(line) + len(terminator); p.bufferedSize < p.runSize {
+// addLine takes a line with its newline, if it has one.
+func (p *partitioner) addLine(line []byte) error {
+	partition := &p.partitions[computePartition(bytes.TrimSuffix(line, []byte{'\n'}), len(p.partitions))]
+	if cap(*partition)-len(*partition) < len(line) {
+		*partition = slices.Grow(*partition, max(len(line), len(*partition))) // append alone would copy each byte five times.
+	}
+	*partition = append(*partition, line...)
+	if p.bufferedSize += len(line); p.bufferedSize < p.runSize {
 		return nil
 	}
 	if err := p.spill.moveToDisk(); err != nil {
@@ -86,7 +92,10 @@ func (p *partitioner) addLine(line []byte, terminator string) error {
 			return err
 		}
 		p.spillSize += int64(len(lines))
-		p.partitions[index] = nil
+		// The next run reuses a buffer that this one has mostly filled.
+		if p.partitions[index] = lines[:0]; cap(lines) > 3*len(lines) {
+			p.partitions[index] = nil
+		}
 	}
 	p.runOffsets, p.bufferedSize = append(p.runOffsets, append(offsets, p.spillSize)), 0
 	return nil
@@ -95,20 +104,20 @@ func (p *partitioner) addLine(line []byte, terminator string) error {
 // writePartitions terminates the last line of text, writes the partitions to output in order and returns their sizes.
 func (p *partitioner) writePartitions(output io.Writer) ([]int64, error) {
 	if len(p.partialLine) > 0 {
-		terminator := ""
 		if p.detector.IsText() {
-			terminator = "\n"
+			p.partialLine = append(p.partialLine, '\n')
 		}
-		if err := p.addLine(p.partialLine, terminator); err != nil {
+		if err := p.addLine(p.partialLine); err != nil {
 			return nil, err
 		}
 	}
-	sizes := make([]int64, len(p.partitions))
+	sizes, buffer := make([]int64, len(p.partitions)), make([]byte, min(p.spillSize, 256<<10))
 	for index, lines := range p.partitions {
 		for _, offsets := range p.runOffsets {
 			size := offsets[index+1] - offsets[index]
-			if _, err := io.CopyN(struct{ io.Writer }{output}, io.NewSectionReader(p.spill.file, offsets[index], size), size); err != nil {
-				return nil, err
+			count, err := io.CopyBuffer(struct{ io.Writer }{output}, io.NewSectionReader(p.spill.file, offsets[index], size), buffer)
+			if err != nil || count != size {
+				return nil, cmp.Or(err, io.ErrUnexpectedEOF)
 			}
 			sizes[index] += size
 		}

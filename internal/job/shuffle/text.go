@@ -3,6 +3,7 @@ package shuffle
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +35,14 @@ func isRareControl(value byte) bool {
 	return 0x02 <= value && value <= 0x06 || 0x10 <= value && value <= 0x19
 }
 
+// isPlainASCII reports whether each byte of word is from 0x07 to 0x0f, or from 0x20 to 0x7f. None is then a rare control byte.
+func isPlainASCII(word uint64) bool {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	// Without high bits in word, no sum carries into the next byte, and its high bit is set from the subtrahend on.
+	isAllowed := (word + ones*(0x80-0x20)) | (word+ones*(0x80-0x07))&^(word+ones*(0x80-0x10))
+	return (isAllowed&^word)&highBits == highBits
+}
+
 func (d *TextDetector) Write(data []byte) (int, error) {
 	if d.hasNUL = d.hasNUL || bytes.IndexByte(data, 0) >= 0; d.hasNUL {
 		return len(data), nil
@@ -57,6 +66,10 @@ func (d *TextDetector) Write(data []byte) (int, error) {
 // scanRunes checks the complete characters of data, and returns an incomplete last one.
 func (d *TextDetector) scanRunes(data []byte) []byte {
 	for index := 0; index < len(data); {
+		if index+8 <= len(data) && isPlainASCII(binary.LittleEndian.Uint64(data[index:])) {
+			index += 8
+			continue
+		}
 		if first := data[index]; first < utf8.RuneSelf {
 			if index++; isRareControl(first) {
 				d.rareControlCount++

@@ -1,6 +1,8 @@
 package shuffle
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
 	"testing"
 
@@ -19,6 +21,20 @@ func TestTextDetectorIgnoresWriteBoundaries(t *testing.T) {
 				_, _ = detector.Write(chunk)
 			}
 			require.Equal(t, expected, detector.IsText(), "%q in writes of %d bytes", content, size)
+		}
+	}
+}
+
+func TestPlainASCIIHasNoByteThatTheDetectorCounts(t *testing.T) {
+	for _, filler := range []byte{'\a', 0x0f, ' ', 0x7f} {
+		for value := range 256 {
+			for position := range 8 {
+				word := bytes.Repeat([]byte{filler}, 8)
+				word[position] = byte(value)
+				expected := 0x07 <= value && value <= 0x0f || 0x20 <= value && value <= 0x7f
+				require.Equal(t, expected, isPlainASCII(binary.LittleEndian.Uint64(word)), "%q", word)
+				require.False(t, expected && isRareControl(byte(value)))
+			}
 		}
 	}
 }
