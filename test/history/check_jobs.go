@@ -182,6 +182,17 @@ func checkOutputs(job *Job, digests map[string]string) error {
 	if concatenation != job.Concatenation {
 		return fmt.Errorf("job cat printed %d bytes that differ from the %d of the outputs", len(job.Concatenation), len(concatenation))
 	}
+	return checkFollowedOutputs(job)
+}
+
+func checkFollowedOutputs(job *Job) error {
+	if job.Followed == nil || *job.Followed == job.Concatenation {
+		return nil
+	}
+	if job.FollowError == "" || !strings.HasPrefix(job.Concatenation, *job.Followed) {
+		return fmt.Errorf("a client that followed the job got %d bytes that differ from the %d of the outputs",
+			len(*job.Followed), len(job.Concatenation))
+	}
 	return nil
 }
 

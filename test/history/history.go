@@ -142,7 +142,10 @@ type Job struct {
 	// and Listing the URLs under the job's output prefix.
 	Outputs       map[string]string
 	Concatenation string
-	Listing       []string
+	// Followed is what a client has received while the job ran. It is a prefix of Concatenation if FollowError is set.
+	Followed    *string `json:",omitempty"`
+	FollowError string  `json:",omitempty"`
+	Listing     []string
 	// Published holds the URLs under the job's publish prefix, and Text the input of a job that splits it.
 	Published []string `json:",omitempty"`
 	Text      string   `json:",omitempty"`

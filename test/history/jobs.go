@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -88,7 +89,10 @@ func (w *Workload) completeJob(job *Job, random *rand.Rand) bool {
 
 // recordJob waits for a submitted job, and reads its results.
 func (w *Workload) recordJob(job *Job) {
+	var following sync.WaitGroup
+	following.Go(func() { w.recorder.followOutputs(w.ctx, job) })
 	err := w.recorder.waitForJob(w.ctx, job)
+	following.Wait()
 	if err == nil {
 		err = RetryUntilSuccess(w.ctx, func() error { return w.recorder.readResults(w.ctx, job) })
 	}
@@ -115,6 +119,14 @@ func (w *Workload) submitJob(job *Job, random *rand.Rand) bool {
 		wait.Pause(w.stopping, failureBackoff)
 	}
 	return false
+}
+
+func (r *Recorder) followOutputs(ctx context.Context, job *Job) {
+	var output strings.Builder
+	if err := r.Failover.FollowJobOutputs(ctx, job.ID, "", &output); err != nil {
+		job.FollowError = err.Error()
+	}
+	job.Followed = new(output.String())
 }
 
 // waitForJob lists the outputs while the job runs, to see an output that is later replaced.

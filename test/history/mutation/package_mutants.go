@@ -19,6 +19,21 @@ var packageMutants = []Mutant{
 	{Name: "no-publication-epoch", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/objects.go", `jobID != "" && condition.JobEpoch <`, "false && condition.JobEpoch <"}}},
 	{Name: "no-reservation-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/mutation.go", "if m.changesReservedKey(mutation) {", "if false {"}}},
 	{Name: "no-wait-for-reservations", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/barrier.go", "if m.hasReservedKey(", "if false && m.hasReservedKey("}}},
+	{Name: "no-staging-at-ticket-close", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/writers.go", "else if len(m.unstagedFiles) > 0 {", "else if false {"},
+	}},
+	{Name: "no-staging-at-writer-expiry", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/writers.go", "return ticket.Writer == id", "return false"},
+	}},
+	{Name: "no-staging-at-placement-fence", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/placement.go", "m.stageFiles(func(WriteKey) bool { return true })", ""},
+	}},
+	{Name: "no-file-ticket", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/unlinked_files.go", "!isOpen || writer.States[position] != sequenceUndecided", "!isOpen"},
+	}},
+	{Name: "no-follow-order", Tests: PackageTests{"internal/job/service", "TestFollowerGets"}, Edits: []Edit{
+		{"internal/job/service/follow.go", " && maphash.Bytes(f.seed, rows[count].Task) == f.expectedHashes[count]", ""},
+	}},
 	{Name: "no-final-count", Tests: lostResultsTests, Edits: []Edit{{"internal/job/scheduler/end.go", "; storedCount < expectedCount {", "; false {"}}},
 
 	{Name: "no-deadline", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/mutation.go", "if m.isLate(mutation) {", "if false {"}}},
