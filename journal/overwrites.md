@@ -58,6 +58,6 @@ which leaves 1.1 million states and one CPU minute. The full product passed once
 ## Cost
 
 - A new key takes 0.4 ms more. Without batches, the attestation adds 5 to 8% to the CPU time of gateways and stores; at 15,000/s, 7 µs on the stores.
-- If a store restarts within about two seconds of the other site's loss, and the write's gateway is gone too, the key gets 503 until that site returns or is removed. Version 3 served such a new key.
-  A flag in the far copy's label would decide the half of these cases in which the gateway's site is the lost one. It was not built.
+- A store that restarts forgets which copies it has not attested. If the other site is lost too, and the write's gateway is gone, the key gets 503 until that site returns or is removed.
+  Version 3 served such a new key. The far copy's attestation is therefore also in its label, for two bytes. That leaves a near store which restarts together with the gateway while the other site is lost, and a write that was never attested.
 - A gateway outside the data sites stages nothing, because a chain would take three round trips.

@@ -8,6 +8,7 @@ package blob
 // A store also knows whether a copy is attested, which means that the other site's copies have been durable. A put
 // attests its copy unless that is provisional; a provisional copy needs an AttestRequest. The writer confirms only
 // once every named copy is attested, so a probe that finds a provisional copy refuses it like an absent one.
+// Only an attestation in the label outlasts the incarnation.
 
 import (
 	"context"
@@ -107,7 +108,17 @@ func (s *server) handleProbe(ctx context.Context, _ rpc.NodeID, request *blobpb.
 	if IsDamage(err) {
 		return &blobpb.ProbeResponse{Presence: blobpb.Presence_PRESENCE_MISSING}, nil
 	}
+	if presence == blobpb.Presence_PRESENCE_DURABLE && s.hasAttestedLabel(request.Id) {
+		presence = blobpb.Presence_PRESENCE_ATTESTED
+	}
 	return &blobpb.ProbeResponse{Presence: presence}, err
+}
+
+// hasAttestedLabel is false after any error.
+func (s *server) hasAttestedLabel(id *blobpb.WriteID) bool {
+	var label blobpb.Label
+	_, encoded, err := s.store.ReadHeader(id)
+	return err == nil && label.UnmarshalVT(encoded) == nil && label.IsAttested
 }
 
 func (s *server) handleAttest(_ rpc.NodeID, request *blobpb.AttestRequest, reply func(*blobpb.Result, error)) {

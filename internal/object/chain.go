@@ -102,7 +102,9 @@ func (s *Service) sendChain(batch *copyBatch) {
 			return
 		}
 		state.isFarSent = true
-		batch.setProvisional(!isNearDurable)
+		if isNearDurable {
+			batch.attestCopies()
+		}
 		s.putCopies(batch, chain.nodes[chain.nearCount:], func(isFarDurable bool) {
 			if isNearDurable && isFarDurable {
 				s.attestNearCopies(batch)
@@ -115,13 +117,19 @@ func (s *Service) sendChain(batch *copyBatch) {
 	state.Lock()
 	defer state.Unlock()
 	state.timer = time.AfterFunc(s.storeLatency.getHedgeDelay()/2, func() { sendFar(false) })
-	batch.setProvisional(true)
+	for _, small := range batch.copies {
+		small.IsProvisional = true
+	}
 	s.putCopies(batch, chain.nodes[:chain.nearCount], sendFar)
 }
 
-func (b *copyBatch) setProvisional(isProvisional bool) {
+// attestedLabelField sets that field of the encoded label to which it is appended. Encoding cannot fail.
+var attestedLabelField, _ = (&blobpb.Label{IsAttested: true}).MarshalVT()
+
+// attestCopies also changes the labels, so that a far node still has the proof after a restart.
+func (b *copyBatch) attestCopies() {
 	for _, small := range b.copies {
-		small.IsProvisional = isProvisional
+		small.IsProvisional, small.Label = false, slices.Concat(small.Label, attestedLabelField)
 	}
 }
 

@@ -449,6 +449,22 @@ func TestGatewayStagesNoIncarnationThatIsKnownToHaveEnded(t *testing.T) {
 	require.Zero(t, f.east.Blobs.GetIncarnation(node))
 }
 
+// No replica can probe the far node before it restarts.
+func TestRestartedFarNodeStillDecidesAConfirmedOverwrite(t *testing.T) {
+	f := newStagingFixture(t)
+	require.NoError(t, f.putObject(t.Context(), "key", "old", nil))
+	write := f.stageWrite("key", "new", func(id *blobpb.WriteID) {
+		require.True(t, f.runChain(id, "new"))
+		for _, name := range []string{eastStore, "east-storage-2", westStore} {
+			f.KillNode(name)
+		}
+		f.StartNode(westStore)
+	})
+	require.NoError(t, write.put.Wait(t.Context()))
+	f.isolateSite(clustertest.East)
+	f.requireContent(f.west, "key", "new")
+}
+
 // A restarted node has forgotten whether its copy was attested, and west never receives the new version.
 func TestCopyWithoutAttestationDoesNotReplaceAConfirmedVersion(t *testing.T) {
 	f := newStagingFixture(t)

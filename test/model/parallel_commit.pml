@@ -8,7 +8,8 @@
  * The client may resend its request, as a second attempt that is not staged.
  *
  * A named copy is attested once the other one is durable: the far one by its put, which follows the near one's
- * acknowledgement, and the near one by a further request. A node knows that only until it restarts.
+ * acknowledgement, and the near one by a further request. The near node knows that only until it restarts,
+ * and the far one has it in the copy's label.
  *
  * Each BUG_ macro breaks one rule. model_test.go checks that the verifier then finds a violation.
  */
@@ -31,7 +32,7 @@ bool is_ticket_closed, is_successor_queued;
 
 /* The stores. stored has one bit for each copy. */
 byte stored;
-bool is_restarted[2], is_refused[2], is_provisional[2], is_site_lost[2];
+bool is_restarted[2], is_refused[2], is_provisional[2], has_attested_label[2], is_site_lost[2];
 
 /* The staged record and the near copy are in flight from the start. A delivery sets its acknowledgement. */
 mtype acknowledgement[2], attestation;
@@ -89,6 +90,7 @@ inline store_copy(site, kind) { stored = stored | (1 << COPY(site, kind)) }
 inline deliver_put(site, provisional) {
   store_copy(site, NAMED);
   is_provisional[site] = provisional && !is_restarted[site];
+  has_attested_label[site] = !provisional;
   if
 #if defined(BUG_ACKNOWLEDGE_AFTER_REFUSAL)
   :: !is_restarted[site] -> acknowledgement[site] = NAMED_ACK
@@ -284,7 +286,8 @@ inline probe_copy(site) {
 #ifdef BUG_ATTESTED_AFTER_RESTART
         :: probed[site] != NAMED -> presence[site] = DURABLE
 #else
-        :: probed[site] != NAMED || is_restarted[site] -> presence[site] = DURABLE
+        :: probed[site] != NAMED || is_restarted[site] ->
+           presence[site] = (probed[site] == NAMED && has_attested_label[site] -> ATTESTED : DURABLE)
 #endif
         :: else ->
            if

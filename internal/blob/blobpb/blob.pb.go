@@ -150,8 +150,10 @@ type Label struct {
 	Version *WriteID `protobuf:"bytes,3,opt,name=version,proto3" json:"version,omitempty"`
 	UnixMs  int64    `protobuf:"varint,4,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Set for a part of a multipart upload.
-	UploadId      string `protobuf:"bytes,5,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	PartNumber    uint32 `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	UploadId   string `protobuf:"bytes,5,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartNumber uint32 `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	// The other site's copies were durable before this copy, or its source, was sent.
+	IsAttested    bool `protobuf:"varint,7,opt,name=is_attested,json=isAttested,proto3" json:"is_attested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -226,6 +228,13 @@ func (x *Label) GetPartNumber() uint32 {
 		return x.PartNumber
 	}
 	return 0
+}
+
+func (x *Label) GetIsAttested() bool {
+	if x != nil {
+		return x.IsAttested
+	}
+	return false
 }
 
 // Blob is an immutable byte string that lies whole on each of its copies' nodes.
@@ -319,7 +328,7 @@ const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"@\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12$\n" +
-	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\xb8\x01\n" +
+	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\xd9\x01\n" +
 	"\x05Label\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
@@ -327,7 +336,9 @@ const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
 	"\aunix_ms\x18\x04 \x01(\x03R\x06unixMs\x12\x1b\n" +
 	"\tupload_id\x18\x05 \x01(\tR\buploadId\x12\x1f\n" +
 	"\vpart_number\x18\x06 \x01(\rR\n" +
-	"partNumber\"\x9b\x01\n" +
+	"partNumber\x12\x1f\n" +
+	"\vis_attested\x18\a \x01(\bR\n" +
+	"isAttested\"\x9b\x01\n" +
 	"\x04Blob\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
