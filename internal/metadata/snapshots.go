@@ -28,6 +28,10 @@ const (
 	barrierEpoch = 50 * time.Millisecond
 	// maxPinKeysPerEntry bounds the named keys in one log entry.
 	maxPinKeysPerEntry = 1024
+	// A KeyBlock has up to maxBlockKeyCount keys, and ends after maxBlockSize bytes.
+	maxBlockKeyCount  = 128
+	maxBlockSize      = 2 << 10
+	maxBlocksPerEntry = 256
 	// snapshotPageRowCount is small, so that the first tasks start early and a page occupies a core for about 3 ms.
 	snapshotPageRowCount = 1024
 )
@@ -42,6 +46,8 @@ type SnapshotRequest struct {
 	SidecarRules []*metadatapb.SuffixRule
 	// OpenJobID, if set, is opened in every shard by the same entries.
 	OpenJobID string
+	// WaitForWrites, if set, returns once the caller's writes to some of Keys have ended. They overlap the transfer of the keys.
+	WaitForWrites func() error
 }
 
 // Snapshot is a set of pins, one in each shard.
@@ -73,6 +79,9 @@ func (c *Client) PinSnapshot(ctx context.Context, request SnapshotRequest) (*Sna
 // runBarrier repeats the barrier until there was an instant at which every shard held its writes.
 func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snapshot, error) {
 	holdKeys, err := c.addPinKeys(ctx, request)
+	if err == nil && request.WaitForWrites != nil {
+		err = request.WaitForWrites()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -118,13 +127,38 @@ func (c *Client) addPinKeys(ctx context.Context, request SnapshotRequest) ([][]*
 		}
 		keysByShard[shardID] = nil
 		// The hold comes later in the log, and makes these entries durable in both sites.
-		return forEachChunk(ctx, keys, maxPinKeysPerEntry, func(ctx context.Context, chunk []*metadatapb.NamedKey) error {
-			_, err := c.applyToShard(withRowCost(ctx, credit.Job, len(chunk)), shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_AddPinKeys{
-				AddPinKeys: &metadatapb.AddPinKeys{SnapshotId: request.ID, Keys: chunk},
-			}}, directMajority)
+		return forEachChunk(ctx, splitPinKeys(request.ID, keys), 1, func(ctx context.Context, entries []*metadatapb.AddPinKeys) error {
+			mutation := &metadatapb.Mutation{Operation: &metadatapb.Mutation_AddPinKeys{AddPinKeys: entries[0]}}
+			rowCount := len(entries[0].Keys) + len(entries[0].Blocks)
+			_, err := c.applyToShard(withRowCost(ctx, credit.Job, rowCount), shardID, mutation, directMajority)
 			return err
 		})
 	})
+}
+
+// splitPinKeys returns the log entries of sorted keys. Those are in blocks if no scan needs any.
+func splitPinKeys(snapshotID string, keys []*metadatapb.NamedKey) (entries []*metadatapb.AddPinKeys) {
+	if slices.ContainsFunc(keys, func(key *metadatapb.NamedKey) bool { return !key.LookupOnly }) {
+		for chunk := range slices.Chunk(keys, maxPinKeysPerEntry) {
+			entries = append(entries, &metadatapb.AddPinKeys{SnapshotId: snapshotID, Keys: chunk})
+		}
+		return entries
+	}
+	var blocks []*metadatapb.KeyBlock
+	for len(keys) > 0 {
+		block, count := &metadatapb.KeyBlock{Bucket: keys[0].Bucket}, 0
+		for ; count < min(len(keys), maxBlockKeyCount) && len(block.Keys) < maxBlockSize; count++ {
+			if keys[count].Bucket.GetId() != block.Bucket.GetId() {
+				break
+			}
+			block.AddKey(keys[count].Key)
+		}
+		blocks, keys = append(blocks, block), keys[count:]
+	}
+	for chunk := range slices.Chunk(blocks, maxBlocksPerEntry) {
+		entries = append(entries, &metadatapb.AddPinKeys{SnapshotId: snapshotID, Blocks: chunk})
+	}
+	return entries
 }
 
 // compactNamedKeys sorts keys, because sorted rows are cheaper to insert and to compact. Among equal keys

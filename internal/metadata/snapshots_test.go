@@ -269,3 +269,33 @@ func TestSnapshotRetainsOnlyTheSidecarsOfMatches(t *testing.T) {
 	_, err = f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys("in/t_R2"))
 	require.Equal(t, rpc.Invalid, rpc.GetCode(err))
 }
+
+func TestSnapshotOfKeysInBlocksRetainsExactlyThose(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 2, 0)
+	keys := nameKeys(formatKeys("key-%05d", 40*maxPinKeysPerEntry)...)
+	for _, key := range keys {
+		key.LookupOnly = true
+	}
+	named := []string{keys[20_000].Key, keys[0].Key, keys[len(keys)-1].Key, keys[777].Key}
+	others := []string{"key-0", keys[777].Key + "x", "key-2000", "later"}
+	f.putObjects(slices.Concat(named, others), 1)
+	snapshot, err := f.east.PinSnapshot(f.ctx, SnapshotRequest{ID: "snapshot", Keys: keys, Selectors: selectPrefix("later")})
+	require.NoError(t, err)
+	f.putObjects(slices.Concat(named[:3], others, []string{keys[5].Key}), 2)
+	f.waitForGarbageCount(len(others) - 1)
+
+	require.Equal(t, map[string]int64{"later": 1}, f.scanSizes(snapshot))
+	pinned, err := f.west.GetPinnedObjects(f.ctx, snapshot, append(nameKeys(named...), keys...))
+	require.NoError(t, err)
+	for _, entry := range pinned {
+		require.Equal(t, slices.Contains(named, entry.Key), entry.Object != nil, entry.Key)
+		require.LessOrEqual(t, entry.Object.GetBlob().GetSize(), int64(1), entry.Key)
+	}
+	for _, key := range others[:3] {
+		_, err = f.west.GetPinnedObjects(f.ctx, snapshot, nameKeys(key))
+		require.Equal(t, rpc.Invalid, rpc.GetCode(err), key)
+	}
+	require.NoError(t, f.west.ReleaseSnapshot(f.ctx, snapshot.ID))
+	f.waitForGarbageCount(len(others) + 3)
+}

@@ -27,7 +27,9 @@ func (v *surrogateValidator) Read(buffer []byte) (int, error) {
 			if v.escape = append(v.escape, character); len(v.escape) == 1 || v.escape[1] == 'u' && len(v.escape) < len(`\u0000`) {
 				continue
 			}
-			codeUnit, _ = strconv.ParseUint(string(v.escape[2:]), 16, 16) // Every other escape gives 0.
+			if v.escape[1] == 'u' {
+				codeUnit, _ = strconv.ParseUint(string(v.escape[2:]), 16, 16) // The decoder reports an error.
+			}
 			v.escape = v.escape[:0]
 		}
 		isSurrogate := utf16.IsSurrogate(rune(codeUnit))

@@ -75,7 +75,7 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 	if id, err = computeJobID(user, request.Token); err != nil {
 		return "", err
 	}
-	digest, err := computeRequestDigest(&request.Spec)
+	digest, err := computeSpecDigest(request.Spec)
 	if err != nil {
 		return "", err
 	}
@@ -187,11 +187,8 @@ func getSubmissionResult(record *jobpb.Record, requestDigest []byte) (id string,
 func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	plan := resolved.plan
 	resolved.snapshot.ID = plan.Id + snapshotIDSeparator + rand.Text()[:12]
-	deleteTableKey, err := s.storeTable(ctx, resolved)
+	deleteTableKey := s.startTableStore(ctx, resolved)
 	defer func() { go deleteTableKey() }()
-	if err != nil {
-		return err
-	}
 	snapshot, err := s.objects.Metadata.PinSnapshot(ctx, resolved.snapshot)
 	if errors.Is(err, metadata.ErrStaleBucket) {
 		_, refreshErr := s.objects.RefreshMap(ctx)

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"fmt"
 	"regexp"
 	"strings"
@@ -31,6 +32,7 @@ func (p *parsedSpec) parseTable(spec *api.JobSpec) error {
 		return rpc.Errorf(rpc.Invalid, "split excludes tasks and each")
 	}
 	if p.table = table.NewBuilder(spec.Environment); spec.Tasks != "" {
+		p.inputs = make([]input, 0, min(strings.Count(spec.Tasks, table.URLScheme), maxNamedKeyCount))
 		if err := p.table.AddSheet(spec.Tasks, p.addInput); err != nil {
 			return rpc.Errorf(rpc.Invalid, "the table of tasks, %w", err)
 		}
@@ -130,19 +132,28 @@ func (r *resolvedSpec) adaptToSheet() {
 	}
 }
 
-// storeTable adds the job's table, if it has one, to the plan and to the keys of its snapshot.
+// startTableStore adds the job's table, if it has one, to the plan and to the keys of its snapshot.
 // The caller calls deleteKey once that is pinned, or has failed.
-func (s *Service) storeTable(ctx context.Context, resolved *resolvedSpec) (deleteKey func(), err error) {
+func (s *Service) startTableStore(ctx context.Context, resolved *resolvedSpec) (deleteKey func()) {
 	if resolved.table == nil {
-		return func() {}, nil
+		return func() {}
 	}
-	key, err := resolved.table.Store(ctx, s.objects, resolved.plan)
-	resolved.snapshot.Keys = append(resolved.snapshot.Keys, key)
+	key, waitForWrite := resolved.table.StartStore(ctx, s.objects, resolved.plan)
+	resolved.snapshot.Keys, resolved.snapshot.WaitForWrites = append(resolved.snapshot.Keys, key), waitForWrite
 	return func() {
+		_ = waitForWrite() // The snapshot has reported the error.
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), job.RequestTimeout)
 		defer cancel()
-		_ = table.DeleteKey(ctx, s.objects, key.GetKey()) // After an error table.SweepKeys deletes it.
-	}, err
+		_ = table.DeleteKey(ctx, s.objects, key.Key) // After an error table.SweepKeys deletes it.
+	}
+}
+
+// computeSpecDigest is computeRequestDigest, without the cost of encoding a sheet.
+func computeSpecDigest(spec api.JobSpec) ([]byte, error) {
+	if spec.Tasks != "" {
+		spec.Tasks = fmt.Sprintf("%x", sha256.Sum256([]byte(spec.Tasks)))
+	}
+	return computeRequestDigest(&spec)
 }
 
 // describeRow sets the fields of result that a job with a table or groups has.

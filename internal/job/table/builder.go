@@ -31,9 +31,8 @@ type Builder struct {
 	header    tablepb.Header
 	usedNames []string
 	// cells has those of all pages, and rowEnds the end of each row in it.
-	cells       strings.Builder
-	rowEnds     []int
-	occurrences []uint32
+	cells   strings.Builder
+	rowEnds []int
 	// maxSize bounds the bytes of one task's variables.
 	maxSize   int
 	taskCount int64
@@ -63,8 +62,7 @@ func (b *Builder) addName(name string) error {
 func (b *Builder) AddSheet(text string, addURL func(url string) error) error {
 	lineCount := min(strings.Count(text, "\n"), MaxRowCount)
 	isAdded, namesSize := make(map[string]struct{}, min(lineCount, strings.Count(text, URLScheme))), 0
-	// Rows whose hashes collide are counted together, and still get distinct occurrences.
-	countByHash, seed := make(map[uint64]uint32, lineCount), maphash.MakeSeed()
+	b.rowEnds = make([]int, 0, lineCount)
 	b.cells.Grow(len(text))
 	addHeader := func(names []string) error {
 		for _, name := range names {
@@ -92,14 +90,10 @@ func (b *Builder) AddSheet(text string, addURL func(url string) error) error {
 			b.cells.WriteString(cell)
 			b.cells.WriteByte(0)
 		}
-		row := b.cells.String()[start:]
 		if len(b.rowEnds) == MaxRowCount {
 			return fmt.Errorf("the table has more than the limit of %d rows", MaxRowCount)
 		}
-		hash := maphash.String(seed, row)
-		countByHash[hash]++
-		b.rowEnds, b.occurrences = append(b.rowEnds, b.cells.Len()), append(b.occurrences, countByHash[hash]-1)
-		b.maxSize = max(b.maxSize, namesSize+len(row))
+		b.rowEnds, b.maxSize = append(b.rowEnds, b.cells.Len()), max(b.maxSize, namesSize+b.cells.Len()-start)
 		return b.checkSize()
 	}
 	err := scanSheet(text, addHeader, addRow)
@@ -168,15 +162,29 @@ func (b *Builder) AddPattern(cell string, directorySize int, selections []glob.S
 	b.header.Patterns[cell] = pattern
 }
 
-// Encode returns the object's header, and the pages that follow it. The builder cannot be used afterwards.
-func (b *Builder) Encode() (header, pages []byte, err error) {
+// countOccurrences returns for each row the number of identical ones before it. Rows whose hashes collide are counted
+// together, and still get distinct numbers.
+func (b *Builder) countOccurrences() []uint32 {
+	occurrences, start := make([]uint32, len(b.rowEnds)), 0
+	countByHash, seed := make(map[uint64]uint32, len(b.rowEnds)), maphash.MakeSeed()
+	for index, end := range b.rowEnds {
+		hash := maphash.String(seed, b.cells.String()[start:end])
+		occurrences[index], start = countByHash[hash], end
+		countByHash[hash]++
+	}
+	return occurrences
+}
+
+// encode returns the object's header, and the pages that follow it. The builder cannot be used afterwards.
+func (b *Builder) encode() (header, pages []byte, err error) {
 	pageRowCount := min(maxPageRowCount, maxPageSize/max(1, b.maxSize))
 	b.header.RowCount, b.header.PageRowCount = uint32(len(b.rowEnds)), uint32(pageRowCount)
 	pages = make([]byte, 0, b.cells.Len()+2*len(b.rowEnds))
+	occurrences := b.countOccurrences()
 	for firstRow, start := 0, 0; firstRow < len(b.rowEnds); firstRow += pageRowCount {
 		endRow := min(firstRow+pageRowCount, len(b.rowEnds))
 		end := b.rowEnds[endRow-1]
-		page := tablepb.Page{Cells: b.cells.String()[start:end], Occurrences: b.occurrences[firstRow:endRow]}
+		page := tablepb.Page{Cells: b.cells.String()[start:end], Occurrences: occurrences[firstRow:endRow]}
 		encoded, err := page.MarshalVT()
 		if err != nil {
 			return nil, nil, err

@@ -11,6 +11,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
@@ -25,25 +27,37 @@ const keyPrefix = "tables/"
 // ErrUnusable means that the job's tasks can never be listed.
 var ErrUnusable = errors.New("the job's tasks cannot be listed")
 
-// Store writes the object and adds it to plan. It returns the key that the snapshot must pin.
-func (b *Builder) Store(ctx context.Context, objects *object.Service, plan *jobpb.Plan) (*metadatapb.NamedKey, error) {
-	header, pages, err := b.Encode()
+// StartStore adds the object to plan, and starts to write it. It returns the key that the snapshot must pin.
+func (b *Builder) StartStore(
+	ctx context.Context, objects *object.Service, plan *jobpb.Plan,
+) (key *metadatapb.NamedKey, waitForWrite func() error) {
+	location := &jobpb.TableLocation{BucketId: jobplan.SharedBucket.Id, Key: keyPrefix + rand.Text()}
+	plan.Table, plan.Buckets = location, append(plan.Buckets, jobplan.SharedBucket)
+	var group errgroup.Group
+	group.Go(func() error { return b.writeObject(ctx, objects, location) })
+	key = jobplan.NewNamedKey(plan, location.BucketId, location.Key)
+	key.LookupOnly = true
+	return key, group.Wait
+}
+
+// writeObject sets the size of the header in location.
+func (b *Builder) writeObject(ctx context.Context, objects *object.Service, location *jobpb.TableLocation) error {
+	header, pages, err := b.encode()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	bucket, key := jobplan.SharedBucket, keyPrefix+rand.Text()
-	plan.Table = &jobpb.TableLocation{BucketId: bucket.Id, Key: key, HeaderSize: int64(len(header))}
-	plan.Buckets = append(plan.Buckets, bucket)
-	writer := objects.NewWriter(ctx, bucket, key, object.WriteOptions{SizeHint: int64(len(header) + len(pages))})
+	location.HeaderSize = int64(len(header))
+	options := object.WriteOptions{SizeHint: int64(len(header) + len(pages))}
+	writer := objects.NewWriter(ctx, jobplan.SharedBucket, location.Key, options)
 	defer writer.Close()
 	for _, part := range [][]byte{header, pages} {
 		if _, err := writer.Write(part); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	writer.Finish()
 	_, err = writer.CommitObject(nil, nil)
-	return &metadatapb.NamedKey{Bucket: metadatapb.NewBucketRef(bucket), Key: key, LookupOnly: true}, err
+	return err
 }
 
 // DeleteKey follows the snapshot, or its failure.

@@ -12,6 +12,8 @@ import (
 const (
 	namedForScan   = 0
 	namedForLookup = 1
+	// The keys of a KeyBlock follow namedInBlock.
+	namedInBlock = 2
 )
 
 // readPins returns all pins by snapshot ID.
@@ -70,7 +72,8 @@ func (m *Machine) hasFencedKey(keys []*metadatapb.NamedKey) bool {
 }
 
 func (m *Machine) addPinKeys(request *metadatapb.AddPinKeys) *metadatapb.Outcome {
-	if m.hasFencedKey(request.Keys) {
+	isFenced := func(block *metadatapb.KeyBlock) bool { return m.isFenced(block.Bucket) }
+	if m.hasFencedKey(request.Keys) || slices.ContainsFunc(request.Blocks, isFenced) {
 		return newOutcome(metadatapb.Code_CODE_STALE_BUCKET)
 	}
 	pin := m.ensurePin(request.SnapshotId)
@@ -78,6 +81,11 @@ func (m *Machine) addPinKeys(request *metadatapb.AddPinKeys) *metadatapb.Outcome
 		return newOutcome(metadatapb.Code_CODE_NO_SUCH_SNAPSHOT)
 	}
 	m.putPinKeys(pin, request.Keys)
+	for _, block := range request.Blocks {
+		bucketID := block.Bucket.GetId()
+		m.putValue(makePinRowKey(tablePinKey, pin.Number, bucketID, block.Last), append([]byte{namedInBlock}, block.Keys...))
+		pin.extendKeyRange(bucketID, block.First, block.Last).HasBlocks = true
+	}
 	m.savePin(pin)
 	return nil
 }
@@ -95,12 +103,18 @@ func (m *Machine) putPinKeys(pin *pinState, keys []*metadatapb.NamedKey) {
 		} else if !m.hasRow(key) {
 			m.putValue(key, []byte{namedForLookup})
 		}
-		if keyRange := findKeyRange(pin.Pin, bucketID); keyRange != nil {
-			keyRange.First, keyRange.Last = min(keyRange.First, named.Key), max(keyRange.Last, named.Key)
-		} else {
-			pin.KeyRanges = append(pin.KeyRanges, &metadatapb.KeyRange{BucketId: bucketID, First: named.Key, Last: named.Key})
-		}
+		pin.extendKeyRange(bucketID, named.Key, named.Key)
 	}
+}
+
+func (p *pinState) extendKeyRange(bucketID uint64, first, last string) *metadatapb.KeyRange {
+	keyRange := findKeyRange(p.Pin, bucketID)
+	if keyRange == nil {
+		keyRange = &metadatapb.KeyRange{BucketId: bucketID, First: first}
+		p.KeyRanges = append(p.KeyRanges, keyRange)
+	}
+	keyRange.First, keyRange.Last = min(keyRange.First, first), max(keyRange.Last, last)
+	return keyRange
 }
 
 // releasePin runs one bounded step; only a pin with rows of format 1 needs several. The pin is unreadable from the first step on.

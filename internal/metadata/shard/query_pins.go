@@ -44,20 +44,49 @@ func (q *queryRun) resolveVersion(pin *metadatapb.Pin, bucketID uint64, key stri
 	return version.Object
 }
 
+// getPinned looks the keys up in their order in the tables, since a job's are often adjacent.
 func (q *queryRun) getPinned(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
-	for _, named := range keys {
-		bucketID := named.Bucket.GetId()
-		if isPinned := q.isPinned(pin, bucketID, named.Key); !isPinned && named.MayBeUnpinned {
-			q.answer.Pinned = append(q.answer.Pinned, &metadatapb.PinnedObject{BucketId: bucketID, Key: named.Key})
-			continue
-		} else if !isPinned {
-			q.rejectQuery("key %q of bucket %d is not part of snapshot %s", named.Key, bucketID, pin.SnapshotId)
-			return
-		}
-		current := getRow[metadatapb.Object](&q.rowReader, makeKey(tableObject, bucketID, named.Key))
-		retained := getRow[metadatapb.RetainedList](&q.rowReader, makePinRowKey(tablePinRetained, pin.Number, bucketID, named.Key))
-		q.answer.Pinned = append(q.answer.Pinned, &metadatapb.PinnedObject{BucketId: bucketID, Key: named.Key, Object: q.resolveVersion(pin, bucketID, named.Key, current, retained)})
+	q.answer.Pinned = make([]*metadatapb.PinnedObject, len(keys))
+	indexes := make([]int, len(keys))
+	for index, key := range keys {
+		indexes[index], q.answer.Pinned[index] = index, &metadatapb.PinnedObject{BucketId: key.Bucket.GetId(), Key: key.Key}
 	}
+	slices.SortFunc(indexes, func(first, second int) int {
+		return cmp.Or(cmp.Compare(keys[first].Bucket.GetId(), keys[second].Bucket.GetId()), cmp.Compare(keys[first].Key, keys[second].Key))
+	})
+	if len(keys) == 0 {
+		return
+	}
+	// The upper bound keeps a seek from stepping over the deleted objects after the last key.
+	namedPrefix, last := makeKey(tablePinKey, pin.Number, ""), q.answer.Pinned[indexes[len(keys)-1]]
+	q.withIterator(namedPrefix, computePrefixEnd(namedPrefix), func(named *pebble.Iterator) {
+		q.withIterator([]byte{tableObject}, makeKey(tableObject, last.BucketId, last.Key+"\x00"), func(current *pebble.Iterator) {
+			objects := objectSeeker{reader: &q.rowReader, iterator: current}
+			for _, index := range indexes {
+				pinned := q.answer.Pinned[index]
+				rowKey := makePinRowKey(tablePinKey, pin.Number, pinned.BucketId, pinned.Key)
+				if !named.Valid() || bytes.Compare(named.Key(), rowKey) < 0 {
+					q.seekRow(named, rowKey)
+				}
+				if named.Valid() && q.namesKey(named, rowKey, pinned.Key) || isSelected(pin, pinned.BucketId, pinned.Key) {
+					q.resolvePinned(pin, pinned, objects.getObject(makeKey(tableObject, pinned.BucketId, pinned.Key)))
+				} else if !keys[index].MayBeUnpinned {
+					q.rejectQuery("key %q of bucket %d is not part of snapshot %s", pinned.Key, pinned.BucketId, pin.SnapshotId)
+					return
+				}
+			}
+		})
+	})
+}
+
+// resolvePinned sets the version of pinned that pin sees, given its current one.
+func (q *queryRun) resolvePinned(pin *metadatapb.Pin, pinned *metadatapb.PinnedObject, current *metadatapb.Object) {
+	var retained *metadatapb.RetainedList
+	if current == nil || current.Index > pin.Index {
+		rowKey := makePinRowKey(tablePinRetained, pin.Number, pinned.BucketId, pinned.Key)
+		retained = getRow[metadatapb.RetainedList](&q.rowReader, rowKey)
+	}
+	pinned.Object = q.resolveVersion(pin, pinned.BucketId, pinned.Key, current, retained)
 }
 
 func (q *queryRun) scanPin(pin *metadatapb.Pin) {

@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -123,13 +125,36 @@ func findKeyRange(pin *metadatapb.Pin, bucketID uint64) *metadatapb.KeyRange {
 }
 
 // isPinned reports whether pin selects or names key, or key is the sidecar of a selected one.
-// Its cost depends on the globs, so Apply uses mayPinKey.
 func (r *rowReader) isPinned(pin *metadatapb.Pin, bucketID uint64, key string) bool {
-	return matchKey(pin.Selectors, bucketID, key).isSelected || isSelectedSidecar(pin, bucketID, key) ||
-		r.isNamed(pin, findKeyRange(pin, bucketID), key)
+	return isSelected(pin, bucketID, key) || r.isNamed(pin, findKeyRange(pin, bucketID), key)
+}
+
+// isSelected reports whether pin selects key, or key is the sidecar of a selected one.
+// Its cost depends on the globs, so Apply uses mayPinKey.
+func isSelected(pin *metadatapb.Pin, bucketID uint64, key string) bool {
+	return matchKey(pin.Selectors, bucketID, key).isSelected || isSelectedSidecar(pin, bucketID, key)
 }
 
 // isNamed reports whether pin names key in the bucket of keyRange, which may be nil.
-func (r *rowReader) isNamed(pin *metadatapb.Pin, keyRange *metadatapb.KeyRange, key string) bool {
-	return keyRange != nil && keyRange.First <= key && key <= keyRange.Last && r.hasRow(makePinRowKey(tablePinKey, pin.Number, keyRange.BucketId, key))
+func (r *rowReader) isNamed(pin *metadatapb.Pin, keyRange *metadatapb.KeyRange, key string) (isFound bool) {
+	if keyRange == nil || key < keyRange.First || key > keyRange.Last {
+		return false
+	}
+	rowKey := makePinRowKey(tablePinKey, pin.Number, keyRange.BucketId, key)
+	if !keyRange.HasBlocks {
+		return r.hasRow(rowKey)
+	}
+	r.withIterator(rowKey, computePrefixEnd(makePinRowKey(tablePinKey, pin.Number, keyRange.BucketId, "")), func(named *pebble.Iterator) {
+		isFound = named.First() && r.namesKey(named, rowKey, key)
+	})
+	return isFound
+}
+
+// namesKey reports whether the first row of tablePinKey from rowKey on, at which named is, has key, which ends rowKey.
+func (r *rowReader) namesKey(named *pebble.Iterator, rowKey []byte, key string) bool {
+	keys, isBlock := bytes.CutPrefix(r.getIteratorValue(named), []byte{namedInBlock})
+	if !isBlock {
+		return bytes.Equal(named.Key(), rowKey)
+	}
+	return bytes.HasPrefix(named.Key(), rowKey[:len(rowKey)-len(key)]) && metadatapb.HasBlockKey(keys, key)
 }
