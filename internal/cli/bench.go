@@ -17,6 +17,7 @@ const minBenchSize, maxBenchSize = 16, 2 << 20
 func newBenchCommand() *cobra.Command {
 	command := newGroupCommand("bench", "Run verified workloads against a temporary local cluster, or the one of --dir or --site",
 		newBenchWriteCommand(), newBenchReadCommand(), newBenchOperationsCommand(), newBenchTransferCommand(), newBenchJobLatencyCommand(),
+		newBenchJobBurstCommand(),
 		newBenchLongTasksCommand(), newBenchBusyNodeCommand(), newBenchMergeCommand(),
 		newBenchMainJobCommand(),
 		newBenchJobCommand("large-job", "Time the large-input job", &bench.JobOptions{
@@ -102,6 +103,17 @@ func newBenchTransferCommand() *cobra.Command {
 		return target.RunTransfer(ctx, int64(size))
 	})
 	command.Flags().Uint64Var(&size, "size", 2<<30, "bytes in the object")
+	return command
+}
+
+func newBenchJobBurstCommand() *cobra.Command {
+	var userCount, inputCount uint
+	run := func(ctx context.Context, target *bench.Target) (*bench.Report, error) {
+		return target.RunJobBurst(ctx, bench.JobBurstOptions{UserCount: int(userCount), InputCount: int(inputCount)})
+	}
+	command := newWorkloadCommand("job-burst", "Time the small jobs of many users who submit at once; needs an administrator's key", run)
+	command.Flags().UintVar(&userCount, "users", 400, "users, each with one job")
+	command.Flags().UintVar(&inputCount, "inputs", 10, "inputs of each job")
 	return command
 }
 
