@@ -400,6 +400,15 @@ paths:
           description: The tasks that have written to stderr. A node that does not answer is left out.
           content: {application/json: {schema: {$ref: "#/components/schemas/JobLogs"}}}
         default: {$ref: "#/components/responses/Error"}
+  /jobs/{id}/logs/{log_id}:
+    parameters: [{$ref: "#/components/parameters/JobID"}, {name: log_id, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: Read the log that a failed task's result names
+      responses:
+        "200":
+          description: The stderr of all the task's phases, and the stdout of the one that has failed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/FailureLog"}}}
+        default: {$ref: "#/components/responses/Error"}
   /jobs/{id}/outputs:
     parameters: [{$ref: "#/components/parameters/JobID"}]
     get:
@@ -1142,6 +1151,18 @@ components:
         log_id: {type: string, description: "Names the FailureLog of a failed task. Without it, stdout and the error's stderr are all that is kept."}
         stdout: {type: string, format: byte, description: The short stdout of a failed task.}
         log_error: {type: string, description: Why a failed task has no FailureLog although it has written more than the result holds.}
+    FailureLog:
+      type: object
+      properties:
+        stderr: {$ref: "#/components/schemas/StreamExcerpt"}
+        stdout: {$ref: "#/components/schemas/StreamExcerpt"}
+    StreamExcerpt:
+      type: object
+      description: The first and the last 512 KiB of a stream of size bytes. They do not overlap.
+      properties:
+        head: {type: string, format: byte}
+        tail: {type: string, format: byte}
+        size: {type: integer}
     JobLogs:
       type: object
       properties:

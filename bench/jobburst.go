@@ -53,6 +53,7 @@ func (t *Target) RunJobBurst(ctx context.Context, options JobBurstOptions) (*Rep
 		return nil, err
 	}
 	report := t.newReport("job-burst")
+	t.logStep("timing reads, and then the jobs")
 	t.readDuring(ctx, report, "get before", readKey, func() { wait.Pause(ctx, burstIdleDuration) })
 	t.readDuring(ctx, report, "get", readKey, func() {
 		start := time.Now()

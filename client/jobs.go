@@ -159,3 +159,8 @@ func (c *Client) RemoveJob(ctx context.Context, id string) error {
 func (c *Client) GetJobLogs(ctx context.Context, id, inputURL string) (*api.JobLogs, error) {
 	return callJob[api.JobLogs](ctx, c, id, request{method: http.MethodGet, path: "/logs", query: url.Values{"input": {inputURL}}}, nil)
 }
+
+// GetFailureLog returns the log that the result of a failed task names.
+func (c *Client) GetFailureLog(ctx context.Context, id, logID string) (*api.FailureLog, error) {
+	return callJob[api.FailureLog](ctx, c, id, request{method: http.MethodGet, path: "/logs/" + logID}, nil)
+}

@@ -24,21 +24,29 @@ const (
 
 func newJobLogsCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "logs [-f] ID [INPUT]",
+		Use:   "logs [-f | --stdout] ID [TASK]",
 		Short: "Print the stderr of a job's tasks, also while they run",
-		Long: "Print the last 4 KiB of each finished task's stderr, and the last 64 KiB of each running one's.\n" +
-			"Each line starts with its task and a tab, unless INPUT selects one.",
+		Long: "Print the first and last 512 KiB of each failed task's stderr, the last 4 KiB of each successful one's,\n" +
+			"and the last 64 KiB of each running one's. Each line starts with its task and a tab,\n" +
+			"unless TASK selects one by its input or by its name, such as task-07.",
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeJobID,
 	}
-	follows := command.Flags().BoolP("follow", "f", false, "keep printing until the job, or the task of INPUT, has ended")
+	follows := command.Flags().BoolP("follow", "f", false, "keep printing until the job, or TASK, has ended")
+	printsStdout := command.Flags().Bool("stdout", false, "print the first and last 512 KiB of each failed task's stdout instead")
 	command.RunE = runWithClient(func(in *invocation) error {
 		printer := &logPrinter{output: in.stdout, streams: map[string]map[logSource]*logStream{}, isFinished: map[string]bool{}}
 		if len(in.arguments) > 1 {
-			if _, err := parseObjectURL(in.arguments[1]); err != nil && !strings.HasPrefix(in.arguments[1], "task-") {
+			printer.selected = in.arguments[1]
+			if _, err := parseObjectURL(printer.selected); err != nil && !strings.HasPrefix(printer.selected, "task-") {
 				return usageErrorf("input %w", err)
 			}
-			printer.input = in.arguments[1]
+		}
+		switch {
+		case *printsStdout && *follows:
+			return usageErrorf("--stdout excludes --follow: only a task that has failed keeps its stdout")
+		case *printsStdout:
+			return printer.printFailedStdout(in, in.arguments[0])
 		}
 		return printer.printLogs(in, in.arguments[0], *follows)
 	})
@@ -61,9 +69,10 @@ type logStream struct {
 // logPrinter prints each byte of stderr once, whether it comes from a running task or from its result.
 type logPrinter struct {
 	output io.Writer
-	// input selects one task, unless it is empty.
-	input string
-	// The keys of these are task descriptions. Only tasks with stderr, and that of input, are kept.
+	// selected is an input's URL or a task's name, or empty for all tasks. hasSelectedEnded is set once that has a result.
+	selected         string
+	hasSelectedEnded bool
+	// The keys of these are task descriptions. Only tasks with stderr, and the selected ones, are kept.
 	streams    map[string]map[logSource]*logStream
 	isFinished map[string]bool
 	err        error
@@ -73,7 +82,7 @@ func (p *logPrinter) printLogs(in *invocation, id string, follows bool) error {
 	var nextScan time.Time
 	for {
 		// A task that ends between these two requests is in the results.
-		logs, err := in.client.GetJobLogs(in.ctx, id, p.input)
+		logs, err := in.client.GetJobLogs(in.ctx, id, p.selected)
 		if err != nil {
 			return err
 		}
@@ -82,16 +91,18 @@ func (p *logPrinter) printLogs(in *invocation, id string, follows bool) error {
 			p.printData(task, p.getStream(task, logSource{log.Node, log.Attempt}), log.Offset, string(log.Data))
 		}
 		if start := time.Now(); logs.HasEnded || start.After(nextScan) {
-			err := in.client.ScanJobResults(in.ctx, id, false, p.printResult)
+			err := in.client.ScanJobResults(in.ctx, id, false, func(result *api.TaskResult) error {
+				return p.printResult(in, id, result)
+			})
 			if err != nil && (!follows || !errors.Is(err, client.ErrChanged)) {
 				return err
 			}
 			nextScan = time.Now().Add(resultScanFactor * time.Since(start))
 		}
-		if logs.HasEnded && p.input != "" && !p.isFinished[p.input] {
-			return fmt.Errorf("%s is not an input of job %s", p.input, id)
+		if logs.HasEnded && p.selected != "" && !p.hasSelectedEnded {
+			return fmt.Errorf("%s is not an input or a task of job %s", p.selected, id)
 		}
-		if !follows || logs.HasEnded || p.isFinished[p.input] || p.err != nil {
+		if !follows || logs.HasEnded || p.hasSelectedEnded || p.err != nil {
 			for _, task := range slices.Sorted(maps.Keys(p.streams)) {
 				p.endStreams(task)
 			}
@@ -115,13 +126,18 @@ func (p *logPrinter) getStream(task string, source logSource) *logStream {
 	return p.streams[task][source]
 }
 
-func (p *logPrinter) printResult(result *api.TaskResult) error {
-	task, stderr := describeTask(result), result.Stderr
-	if result.Error != nil {
-		stderr = result.Error.Stderr
-	}
-	if p.input != "" && task != p.input || p.input == "" && stderr == "" {
+func (p *logPrinter) isSelected(result *api.TaskResult) bool {
+	return p.selected == "" || p.selected == cmp.Or(result.Task, result.Input)
+}
+
+func (p *logPrinter) printResult(in *invocation, id string, result *api.TaskResult) error {
+	task := describeTask(result)
+	if !p.isSelected(result) || p.isFinished[task] {
 		return nil
+	}
+	log, err := getFailureLog(in, id, result)
+	if err != nil || p.selected == "" && log.Stderr.Size == 0 && result.LogID+result.LogError == "" {
+		return err
 	}
 	// The result continues the stream of its node. The pieces of a split task have several, which it sums.
 	stream, printedSize := &logStream{}, int64(0)
@@ -131,10 +147,9 @@ func (p *logPrinter) printResult(result *api.TaskResult) error {
 		}
 	}
 	stream.size = printedSize
-	p.printData(task, stream, result.StderrOffset, stderr)
-	p.printLines(task, stream, true)
+	p.printExcerpt(task, stream, log.Stderr)
 	p.endStreams(task)
-	p.isFinished[task] = true
+	p.isFinished[task], p.hasSelectedEnded = true, p.selected != ""
 	return p.err
 }
 
@@ -152,7 +167,7 @@ func (p *logPrinter) printData(task string, stream *logStream, offset int64, dat
 	}
 	if skippedSize := offset - stream.size; skippedSize > 0 {
 		p.printLines(task, stream, true)
-		stream.partialLine, stream.size = fmt.Sprintf("[mobula: %d bytes are not kept]\n", skippedSize), offset
+		stream.partialLine, stream.size = formatGap(skippedSize), offset
 	}
 	data = data[min(int64(len(data)), stream.size-offset):]
 	stream.partialLine, stream.size = stream.partialLine+data, stream.size+int64(len(data))
@@ -166,7 +181,7 @@ func (p *logPrinter) printLines(task string, stream *logStream, isFinal bool) {
 		end = len(stream.partialLine)
 	}
 	prefix := escapeText(task) + "\t"
-	if p.input != "" {
+	if p.selected != "" {
 		prefix = ""
 	}
 	for line := range strings.Lines(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(stream.partialLine[:end])) {

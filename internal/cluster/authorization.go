@@ -17,8 +17,8 @@ func IsControlPlane(roles []clusterpb.Role) bool {
 // IsControlPlane reports whether this node has the control plane's certificate.
 func (m *Member) IsControlPlane() bool { return IsControlPlane(m.self.Roles) }
 
-// stagedFilePattern matches JOB/STAGE/files/ID.
-var stagedFilePattern = regexp.MustCompile(`^[^/]+/[0-9]+/files/[^/-]+$`)
+// stagedFilePattern matches JOB/STAGE/files/ID, and logs/JOB/ID for the log of a failed task.
+var stagedFilePattern = regexp.MustCompile(`^[^/]+/[0-9]+/files/[^/-]+$|^logs/[^/]+/[^/]+$`)
 
 // IsStagedFile reports whether a key is that of a file which a task has written. No other object is open to storage
 // nodes.

@@ -93,6 +93,7 @@ func (h *handler) listRoutes() []route {
 		{"POST", "jobs/{id}/retry", accessUser, withBody(maxBodyBytes, h.retryJob)},
 		{"GET", "jobs/{id}/results", accessUser, operation{replyType: reflect.TypeFor[api.ResultLine](), serve: h.streamResults}},
 		{"GET", "jobs/{id}/logs", accessUser, withReply(h.getJobLogs)},
+		{"GET", "jobs/{id}/logs/{log_id}", accessUser, withReply(h.getFailureLog)},
 		{"GET", "jobs/{id}/outputs", accessUser, operation{serve: h.streamOutputs}},
 		{"GET", "admin/fsck", accessAdministrator, operation{replyType: reflect.TypeFor[api.FsckLine](), serve: h.streamFsck}},
 		{"POST", "admin/gc", accessAdministrator, withReply(h.collectGarbage)},

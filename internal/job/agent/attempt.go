@@ -88,6 +88,9 @@ func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
 	if !result.IsReused {
 		result.DurationUs = t.duration.Microseconds()
 	}
+	if err := a.storeFailureLog(t, result.Failure); err != nil {
+		return nil, err
+	}
 	var output metadatapb.NewResult
 	if result.Failure != nil || jobplan.IsPassThrough(t.job.plan, t.task.Stage) {
 		t.output.close()

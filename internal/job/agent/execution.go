@@ -38,6 +38,8 @@ type execution struct {
 	// stderrSize counts all stderr of the commands that have ended. notes are lines that follow the kept part.
 	stderrSize int64
 	notes      string
+	// capture is nil until a command has started, or has written to stderr.
+	capture *streamCapture
 	// logID is guarded by the job's runningCommands.
 	logID           uint32
 	peakMemoryBytes int64
@@ -124,6 +126,7 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	}
 	result.Failure, err = jobresult.Decide(observed)
 	e.describeRun(result)
+	e.releaseCapture(result.Failure)
 	for _, cleanup := range e.cleanups {
 		cleanup()
 	}
@@ -194,6 +197,7 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 		e.addReport(&result.Report)
 		e.stderr.Write(result.Stderr)
 		if result.Failure != nil {
+			_, _ = e.getCapture().stdout.Write(result.Stdout)
 			return convertTaskError(result.Failure, e.attempt.getSandboxKey(0)), nil
 		}
 		_, err := output.Write(result.Stdout)
@@ -337,6 +341,7 @@ func (e *execution) runCommands(next sandbox.Task, output io.Writer) (*jobpb.Fai
 			intermediate = e.newSpool()
 			next.Stdout = intermediate
 		}
+		next.Stdout = e.captureStdout(next.Stdout)
 		var report sandbox.Report
 		if next.Report = &report; j.shell == nil {
 			next.FileDirectory = e.agent.config.Directory

@@ -48,6 +48,9 @@ func transferFiles(ctx context.Context, count int, transfer func(ctx context.Con
 func (e *execution) addReport(report *sandbox.Report) {
 	e.attempt.job.unreportedCPUMicroseconds.Add(report.CPUMicroseconds)
 	e.peakMemoryBytes, e.stderrSize = max(e.peakMemoryBytes, report.PeakMemoryBytes), e.stderrSize+report.StderrSize
+	if report.StderrSize > 0 {
+		e.getCapture().stderr.Append(report.StderrHead, report.StderrTail, report.StderrSize)
+	}
 	e.leftWorkFiles, e.fileSize = report.LeftWorkFiles, e.fileSize+report.FileSize
 	for _, file := range report.Files {
 		if e.files = append(e.files, file); file.Path != "" {

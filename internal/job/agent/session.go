@@ -136,6 +136,9 @@ type jobState struct {
 	// unreportedCPUMicroseconds is the CPU time of the commands that have ended since the last response.
 	unreportedCPUMicroseconds atomic.Int64
 
+	// logCharge sums the failure logs that this node has stored or refused.
+	logCharge atomic.Int64
+
 	// initResult is nil until a scheduler has recorded one.
 	initResult atomic.Pointer[jobpb.InitResult]
 

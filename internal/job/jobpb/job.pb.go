@@ -1865,8 +1865,10 @@ type Failure struct {
 	LogError string `protobuf:"bytes,502,opt,name=log_error,json=logError,proto3" json:"log_error,omitempty"`
 	// Of MemoryLimitExceeded in a PieceResponse: the limit of the command that has failed.
 	MemoryLimitBytes uint64 `protobuf:"varint,503,opt,name=memory_limit_bytes,json=memoryLimitBytes,proto3" json:"memory_limit_bytes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set until the node has stored it, and so in no result row.
+	Log           *FailureLog `protobuf:"bytes,504,opt,name=log,proto3" json:"log,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -1953,6 +1955,13 @@ func (x *Failure) GetMemoryLimitBytes() uint64 {
 		return x.MemoryLimitBytes
 	}
 	return 0
+}
+
+func (x *Failure) GetLog() *FailureLog {
+	if x != nil {
+		return x.Log
+	}
+	return nil
 }
 
 // FailureLog is what a failed task keeps of its streams.
@@ -4290,7 +4299,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0econtent_digest\x18\x04 \x01(\fR\rcontentDigest\"%\n" +
 	"\n" +
 	"HostChange\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\xea\x01\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\x95\x02\n" +
 	"\aFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x18\n" +
@@ -4299,7 +4308,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06log_id\x18\xf4\x03 \x01(\tR\x05logId\x12\x17\n" +
 	"\x06stdout\x18\xf5\x03 \x01(\fR\x06stdout\x12\x1c\n" +
 	"\tlog_error\x18\xf6\x03 \x01(\tR\blogError\x12-\n" +
-	"\x12memory_limit_bytes\x18\xf7\x03 \x01(\x04R\x10memoryLimitBytes\"r\n" +
+	"\x12memory_limit_bytes\x18\xf7\x03 \x01(\x04R\x10memoryLimitBytes\x12)\n" +
+	"\x03log\x18\xf8\x03 \x01(\v2\x16.mobula.job.FailureLogR\x03log\"r\n" +
 	"\n" +
 	"FailureLog\x121\n" +
 	"\x06stderr\x18\x01 \x01(\v2\x19.mobula.job.StreamExcerptR\x06stderr\x121\n" +
@@ -4609,43 +4619,44 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	16, // 24: mobula.job.Record.init:type_name -> mobula.job.InitResult
 	18, // 25: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
 	22, // 26: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
-	20, // 27: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
-	20, // 28: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
-	18, // 29: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	22, // 30: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	25, // 31: mobula.job.Result.row:type_name -> mobula.job.Row
-	48, // 32: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	21, // 33: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	46, // 34: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	46, // 35: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	49, // 36: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	49, // 37: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	23, // 38: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	18, // 39: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	25, // 40: mobula.job.Task.row:type_name -> mobula.job.Row
-	26, // 41: mobula.job.Task.group:type_name -> mobula.job.Group
-	7,  // 42: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	27, // 43: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 44: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	6,  // 45: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	16, // 46: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
-	1,  // 47: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	24, // 48: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	16, // 49: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	29, // 50: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 51: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	24, // 52: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	18, // 53: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 54: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	40, // 55: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	49, // 56: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	21, // 57: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	22, // 58: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	19, // 27: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
+	20, // 28: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
+	20, // 29: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
+	18, // 30: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	22, // 31: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	25, // 32: mobula.job.Result.row:type_name -> mobula.job.Row
+	48, // 33: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	21, // 34: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	46, // 35: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	46, // 36: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	49, // 37: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	49, // 38: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	23, // 39: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	18, // 40: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	25, // 41: mobula.job.Task.row:type_name -> mobula.job.Row
+	26, // 42: mobula.job.Task.group:type_name -> mobula.job.Group
+	7,  // 43: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	27, // 44: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	6,  // 45: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	6,  // 46: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	16, // 47: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 48: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	24, // 49: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	16, // 50: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	29, // 51: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	7,  // 52: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	24, // 53: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	18, // 54: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	7,  // 55: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	40, // 56: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	49, // 57: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	21, // 58: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	22, // 59: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }

@@ -225,8 +225,9 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 		rerun.isRerun = true
 		return rerun.run()
 	}
-	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure, Stderr: e.getStderrTail()}
-	reply.StderrSize, reply.PeakMemoryBytes = e.stderrSize, max(e.watchdog.peakMemoryBytes, pageBytes)
+	reply := &sandboxpb.Reply{Stdout: e.stdout, Failure: failure}
+	e.describeStderr(reply)
+	reply.PeakMemoryBytes = max(e.watchdog.peakMemoryBytes, pageBytes)
 	if e.isProvisional && e.hasOpenPipes {
 		reply.PeakMemoryBytes = max(reply.PeakMemoryBytes, e.getResidentBytes()) // A resident is not reaped.
 	}
@@ -234,9 +235,7 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 		reply.Reads = e.readObserver.listReads()
 	}
 	reply.HasOutputFiles, reply.LeftWorkFiles = left.hasOutputFiles, left.hasWorkFiles
-	if failure != nil {
-		failure.Stderr, reply.Stderr = reply.Stderr, nil
-	} else {
+	if failure == nil {
 		reply.Files = e.outputFiles
 	}
 	return reply, nil

@@ -16,8 +16,9 @@ type Report struct {
 	PeakMemoryBytes int64
 	// CPUMicroseconds is the CPU time of the task's programs and of the runner.
 	CPUMicroseconds int64
-	// StderrSize counts all bytes of stderr.
-	StderrSize int64
+	// StderrSize counts all bytes of stderr. StderrHead and StderrTail are its first and last, and do not overlap.
+	StderrSize             int64
+	StderrHead, StderrTail []byte
 	// Files are the regular files that a successful task left in $MOBULA_OUTPUT_DIR, named by their relative
 	// paths. Each has Data, or a Path that lies in Task.FileDirectory and belongs to the caller.
 	Files []File

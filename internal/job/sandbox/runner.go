@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/job/excerpt"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
@@ -47,6 +48,8 @@ type Runner struct {
 	lastCheck time.Time
 	// stdout and stderr are reused by each task.
 	stdout, stderr []byte
+	// earlierStderr has what stderr has dropped. See getEarlierStderr.
+	earlierStderr excerpt.Buffer
 	// The runner keeps the write ends open, so that a stage's exit does not wake it.
 	// stdoutPipe[0] is -1 once the node has taken it over.
 	stdoutPipe, stderrPipe [2]int

@@ -218,6 +218,7 @@ func newReport(reply *sandboxpb.Reply, cpuMicroseconds int64) Report {
 		StderrSize: reply.StderrSize, PeakMemoryBytes: reply.PeakMemoryBytes, LeftWorkFiles: reply.LeftWorkFiles,
 		CPUMicroseconds: cpuMicroseconds, IsStartFailure: reply.IsStartFailure,
 	}
+	report.StderrHead, report.StderrTail = copyStderr(reply)
 	for _, file := range reply.Files {
 		report.Files = append(report.Files, File{Name: string(file.Name), Data: bytes.Clone(file.Data)})
 		report.FileSize += int64(len(file.Data))
@@ -272,6 +273,10 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		result, err = s.checkInputs(ctx, check, runner.lastReply)
 	}
 	if err != nil {
+		if task.Report != nil {
+			// If the memory limit has killed the runner, its log is all that remains.
+			task.Report.StderrTail, task.Report.StderrSize = s.ReadLog()
+		}
 		return s.handleError(err)
 	}
 	reply := runner.lastReply

@@ -5,8 +5,12 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"os"
+	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/excerpt"
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
 const (
@@ -19,6 +23,7 @@ const (
 // readStderr reports whether the pipe may hold more.
 func (e *Execution) readStderr() bool {
 	if excess := len(e.stderr) - stderrLogBytes; excess > stderrLogBytes/2 {
+		_, _ = e.getEarlierStderr().Write(e.stderr[:excess])
 		e.stderr = append(e.stderr[:0], e.stderr[excess:]...)
 	}
 	previousLength := len(e.stderr)
@@ -27,9 +32,33 @@ func (e *Execution) readStderr() bool {
 	return len(e.stderr) == cap(e.stderr)
 }
 
-// getStderrTail returns what the task's result keeps of stderr.
-func (e *Execution) getStderrTail() []byte {
-	return removeJavaNotices(e.stderr[max(0, len(e.stderr)-stderrTailBytes):])
+// getEarlierStderr returns the task's stderr that precedes e.stderr.
+func (e *Execution) getEarlierStderr() *excerpt.Buffer {
+	if e.stderrSize == int64(len(e.stderr)) {
+		e.earlierStderr.Reset()
+	}
+	return &e.earlierStderr
+}
+
+// describeStderr follows the task's last read of stderr. The node may still fail a task that has succeeded here.
+func (e *Execution) describeStderr(reply *sandboxpb.Reply) {
+	reply.Stderr, reply.StderrSize = removeJavaNotices(e.stderr[max(0, len(e.stderr)-stderrTailBytes):]), e.stderrSize
+	if int64(len(reply.Stderr)) < e.stderrSize && !e.isBatched {
+		whole := e.getEarlierStderr()
+		_, _ = whole.Write(e.stderr)
+		reply.StderrHead, reply.StderrTail = whole.CopyParts()
+	}
+	if reply.Failure != nil {
+		reply.Failure.Stderr, reply.Stderr = reply.Stderr, nil
+	}
+}
+
+// copyStderr returns the known ends of the stderr of reply's task.
+func copyStderr(reply *sandboxpb.Reply) (head, tail []byte) {
+	if len(reply.StderrHead) > 0 {
+		return bytes.Clone(reply.StderrHead), bytes.Clone(reply.StderrTail)
+	}
+	return nil, slices.Concat(reply.Stderr, reply.Failure.GetStderr())
 }
 
 // removeJavaNotices removes the lines that the sandbox's own default has caused, and that would make each Java task look suspect.

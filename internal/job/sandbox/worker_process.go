@@ -324,10 +324,7 @@ func (w *workerProcess) describeTask(reply *sandboxpb.Reply) {
 		e.stderr, e.stderrSize = append(e.stderr, unflushedAnswerNote...), e.stderrSize+int64(len(unflushedAnswerNote))
 	}
 	e.clearLog()
-	reply.Stderr, reply.StderrSize = e.getStderrTail(), e.stderrSize
-	if reply.Failure != nil {
-		reply.Failure.Stderr, reply.Stderr = reply.Stderr, nil
-	}
+	e.describeStderr(reply)
 	reply.PeakMemoryBytes = max(e.watchdog.peakMemoryBytes, w.residentBytes, pageBytes)
 	reply.Reads, reply.StartReads, w.startReads = w.listReads(), w.startReads, nil
 }

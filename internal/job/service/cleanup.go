@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/metadata"
 )
 
@@ -87,6 +88,12 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Record) error {
 	if err := records.DeleteResults(ctx, record.Plan.Id); err != nil {
 		return err
+	}
+	// SweepIntermediates deletes the logs of attempts that did not count.
+	if record.State == jobpb.State_STATE_FAILED || record.State == jobpb.State_STATE_CANCELLED {
+		if err := records.DeletePrefix(ctx, jobplan.GetIntermediateBucket(record.Plan).Id, jobplan.GetLogRoot(record.Plan)); err != nil {
+			return err
+		}
 	}
 	var usage *jobpb.Progress
 	if record.Progress != nil {

@@ -62,25 +62,29 @@ func MeasureLowSpace(ctx context.Context, objects *object.Service) (*LowSpace, e
 }
 
 // ReclaimSpace deletes what ended jobs keep, until intermediate outputs take a quarter of the space that would be free without them.
-// It starts with the user who has the most.
+// It starts with the user who has the most, and takes failure logs last.
 func ReclaimSpace(ctx context.Context, objects *object.Service) error {
 	space, err := MeasureLowSpace(ctx, objects)
 	if space == nil {
 		return err
 	}
 	excessBytes := (3*space.IntermediateBytes - space.FreeBytes) / 4
-	for _, userID := range slices.SortedFunc(maps.Keys(space.byOwner), func(first, second uint64) int {
+	userIDs := slices.SortedFunc(maps.Keys(space.byOwner), func(first, second uint64) int {
 		return cmp.Compare(space.byOwner[second].IntermediateBytes, space.byOwner[first].IntermediateBytes)
-	}) {
-		usage := space.byOwner[userID]
-		if excessBytes <= 0 || usage.IntermediateBytes == 0 {
-			break
+	})
+	for _, root := range []string{"", jobplan.LogsPrefix} {
+		for _, userID := range userIDs {
+			usage := space.byOwner[userID]
+			if excessBytes <= 0 || usage.IntermediateBytes == 0 {
+				continue
+			}
+			limit := usage.IntermediateBytes - excessBytes
+			isSatisfied := func(usage object.OwnerUsage) bool { return usage.IntermediateBytes <= limit }
+			if usage, err = evictOldestJobs(ctx, objects, userID, root, usage, isSatisfied); err != nil {
+				return err
+			}
+			space.byOwner[userID], excessBytes = usage, usage.IntermediateBytes-limit
 		}
-		limit := usage.IntermediateBytes - excessBytes
-		if usage, err = evictOldestJobs(ctx, objects, userID, usage, func(usage object.OwnerUsage) bool { return usage.IntermediateBytes <= limit }); err != nil {
-			return err
-		}
-		excessBytes = usage.IntermediateBytes - limit
 	}
 	return nil
 }

@@ -25,6 +25,8 @@ const (
 	sweepPageSize = 1000
 	// maxRecordReadCount concurrent reads list thousands of jobs within the timeout of a scheduler's scan.
 	maxRecordReadCount = 64
+	// minLogQuota is what the logs of a user with a smaller storage quota may take.
+	minLogQuota = 8 << 20
 )
 
 // keepsMapOutputs reports whether a succeeded job keeps the hidden outputs of its leading maps, for a job that reuses them.
@@ -55,9 +57,12 @@ func deleteIntermediates(ctx context.Context, records *metadata.Client, record *
 	return err
 }
 
-// listEndedJobs returns the ended jobs that have objects in an intermediate bucket, among those that isSelected accepts.
-func listEndedJobs(ctx context.Context, records *metadata.Client, bucketID uint64, isSelected func(jobID string) bool) (ended []*jobpb.Record, err error) {
-	for options := (metadata.ListOptions{Delimiter: "/", Limit: sweepPageSize}); ; {
+// listEndedJobs returns the ended jobs that have objects below root in an intermediate bucket, among those that
+// isSelected accepts. root is empty or jobplan.LogsPrefix.
+func listEndedJobs(
+	ctx context.Context, records *metadata.Client, bucketID uint64, root string, isSelected func(jobID string) bool,
+) (ended []*jobpb.Record, err error) {
+	for options := (metadata.ListOptions{Prefix: root, Delimiter: "/", Limit: sweepPageSize}); ; {
 		listing, err := records.ListObjects(ctx, metadatapb.NewBucketRef(cluster.NewIntermediateBucket(bucketID)), options)
 		if err != nil {
 			return nil, err
@@ -66,7 +71,7 @@ func listEndedJobs(ctx context.Context, records *metadata.Client, bucketID uint6
 		var group errgroup.Group
 		group.SetLimit(maxRecordReadCount)
 		for index, prefix := range listing.CommonPrefixes {
-			if jobID := strings.TrimSuffix(prefix, "/"); isSelected(jobID) {
+			if jobID := strings.TrimSuffix(prefix[len(root):], "/"); isSelected(jobID) {
 				group.Go(func() (err error) {
 					if found[index], err = job.GetRecord(ctx, records, jobID); errors.Is(err, metadata.ErrNoSuchJob) {
 						return nil
@@ -93,7 +98,7 @@ func SweepIntermediates(ctx context.Context, records *metadata.Client, now time.
 		if !cluster.IsIntermediateBucket(bucketID) || usage.ObjectCount == 0 {
 			continue
 		}
-		ended, err := listEndedJobs(ctx, records, bucketID, isSelected)
+		ended, err := listEndedJobs(ctx, records, bucketID, "", isSelected)
 		if err == nil && bucketID == jobplan.SharedBucket.Id && isSelected("") {
 			err = table.SweepKeys(ctx, records, now.Add(-AbandonTimeout))
 		}
@@ -103,8 +108,22 @@ func SweepIntermediates(ctx context.Context, records *metadata.Client, now time.
 				err = records.DeletePrefix(ctx, bucketID, jobplan.GetIntermediateRoot(record.Plan))
 			}
 		}
+		if err == nil {
+			err = sweepLogs(ctx, records, bucketID, isSelected)
+		}
 		if err != nil {
 			return err
+		}
+	}
+	return err
+}
+
+// sweepLogs deletes the failure logs of attempts that did not count, or that ended after their job's removal.
+func sweepLogs(ctx context.Context, records *metadata.Client, bucketID uint64, isSelected func(jobID string) bool) error {
+	ended, err := listEndedJobs(ctx, records, bucketID, jobplan.LogsPrefix, isSelected)
+	for _, record := range ended {
+		if err == nil && (record.Removed || record.State == jobpb.State_STATE_SUCCEEDED) {
+			err = records.DeletePrefix(ctx, bucketID, jobplan.GetLogRoot(record.Plan))
 		}
 	}
 	return err
@@ -126,20 +145,32 @@ func EvictIntermediates(ctx context.Context, objects *object.Service, isSelected
 		if !isLimited || fitsQuota(usage) || !isSelected(userID) {
 			continue
 		}
-		if _, err := evictOldestJobs(ctx, objects, userID, usage, fitsQuota); err != nil {
+		if usage, err = evictOldestJobs(ctx, objects, userID, "", usage, fitsQuota); err != nil {
+			return err
+		}
+		// Logs cannot be computed again, so they may take as much as the quota itself.
+		if _, err := evictOldestJobs(ctx, objects, userID, jobplan.LogsPrefix, usage, func(usage object.OwnerUsage) bool {
+			return usage.IntermediateBytes <= max(limit, minLogQuota)
+		}); err != nil {
 			return err
 		}
 	}
 	return err
 }
 
-// evictOldestJobs deletes the hidden objects of the user's ended jobs until isSatisfied accepts the usage, which it returns.
-func evictOldestJobs(ctx context.Context, objects *object.Service, userID uint64, usage object.OwnerUsage, isSatisfied func(object.OwnerUsage) bool) (object.OwnerUsage, error) {
+// evictOldestJobs deletes the hidden objects of the user's ended jobs below root until isSatisfied accepts the usage, which it returns.
+func evictOldestJobs(
+	ctx context.Context, objects *object.Service, userID uint64, root string, usage object.OwnerUsage,
+	isSatisfied func(object.OwnerUsage) bool,
+) (object.OwnerUsage, error) {
+	if isSatisfied(usage) {
+		return usage, nil
+	}
 	bucketID := cluster.GetIntermediateBucketID(userID)
-	ended, err := listEndedJobs(ctx, objects.Metadata, bucketID, func(string) bool { return true })
+	ended, err := listEndedJobs(ctx, objects.Metadata, bucketID, root, func(string) bool { return true })
 	slices.SortFunc(ended, func(a, b *jobpb.Record) int { return cmp.Compare(a.EndedUnixMs, b.EndedUnixMs) })
 	for ; len(ended) > 0 && !isSatisfied(usage); ended = ended[1:] {
-		if err := objects.Metadata.DeletePrefix(ctx, bucketID, jobplan.GetIntermediateRoot(ended[0].Plan)); err != nil {
+		if err := objects.Metadata.DeletePrefix(ctx, bucketID, root+jobplan.GetIntermediateRoot(ended[0].Plan)); err != nil {
 			return usage, err
 		}
 		current, err := objects.GetUsageByOwner(ctx)

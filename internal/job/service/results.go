@@ -132,6 +132,7 @@ func formatResult(plan *jobpb.Plan, row *metadatapb.TaskResult) (*api.TaskResult
 	result.Task, result.Input, result.Phase, result.Reducer = describeTask(plan, row.Phase, row.Task)
 	describeRow(result, body)
 	result.Seconds, result.PeakMemoryBytes = float64(body.DurationUs)/1e6, body.PeakMemoryKib<<10
+	result.LogID, result.Stdout, result.LogError = body.Failure.GetLogId(), body.Failure.GetStdout(), body.Failure.GetLogError()
 	result.StderrOffset, result.Reused = body.StderrOffset, body.IsReused
 	for _, file := range body.Files {
 		if !publish.KeepsFilesHidden(plan, row.Phase) {

@@ -628,7 +628,10 @@ type Reply struct {
 	// files are the task's named files, by their relative paths, if those are not in its output directory.
 	Files []*File `protobuf:"bytes,56,rep,name=files,proto3" json:"files,omitempty"`
 	// The request's worker is still alive.
-	HasWorker     bool `protobuf:"varint,57,opt,name=has_worker,json=hasWorker,proto3" json:"has_worker,omitempty"`
+	HasWorker bool `protobuf:"varint,57,opt,name=has_worker,json=hasWorker,proto3" json:"has_worker,omitempty"`
+	// The ends of a stderr of which the field stderr has less, as in package excerpt. A batch of filters has none.
+	StderrHead    []byte `protobuf:"bytes,500,opt,name=stderr_head,json=stderrHead,proto3" json:"stderr_head,omitempty"`
+	StderrTail    []byte `protobuf:"bytes,501,opt,name=stderr_tail,json=stderrTail,proto3" json:"stderr_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,6 +811,20 @@ func (x *Reply) GetHasWorker() bool {
 		return x.HasWorker
 	}
 	return false
+}
+
+func (x *Reply) GetStderrHead() []byte {
+	if x != nil {
+		return x.StderrHead
+	}
+	return nil
+}
+
+func (x *Reply) GetStderrTail() []byte {
+	if x != nil {
+		return x.StderrTail
+	}
+	return nil
 }
 
 // FileReads has the ranges that a task has read of one file, each as its start and its end.
@@ -1015,7 +1032,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
-	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xf8\x06\n" +
+	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xbc\a\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -1041,7 +1058,11 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"startReads\x12*\n" +
 	"\x05files\x188 \x03(\v2\x14.mobula.sandbox.FileR\x05files\x12\x1d\n" +
 	"\n" +
-	"has_worker\x189 \x01(\bR\thasWorker\"\x8e\x01\n" +
+	"has_worker\x189 \x01(\bR\thasWorker\x12 \n" +
+	"\vstderr_head\x18\xf4\x03 \x01(\fR\n" +
+	"stderrHead\x12 \n" +
+	"\vstderr_tail\x18\xf5\x03 \x01(\fR\n" +
+	"stderrTail\"\x8e\x01\n" +
 	"\tFileReads\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06tested\x18\x02 \x03(\x03R\x06tested\x12\x18\n" +
