@@ -651,6 +651,24 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ChangePlan"}
         default: {$ref: "#/components/responses/Error"}
+  /admin/ok-to-stop:
+    post:
+      summary: Check whether nodes can stop while every object stays readable and writes continue (administrators only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/NodeSelection"}}}
+      responses:
+        "200": {description: The check., content: {application/json: {schema: {$ref: "#/components/schemas/StopCheck"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/maintenance:
+    post:
+      summary: Start, extend or end the maintenance of nodes; Conflict if they cannot stop (administrators only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/MaintenanceRequest"}}}
+      responses:
+        "200": {description: The check., content: {application/json: {schema: {$ref: "#/components/schemas/StopCheck"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /usage/buckets:
     get:
       summary: List what the caller's buckets hold, or all buckets for an administrator
@@ -986,7 +1004,7 @@ components:
     FsckProblem:
       type: object
       properties:
-        kind: {type: string, enum: [missing, corrupt, unreachable, underreplicated]}
+        kind: {type: string, enum: [missing, corrupt, unreachable, underreplicated, colocated]}
         url: {type: string}
         owner: {type: string, enum: [object, noncurrent_version, retained_version, part, backup]}
         upload_id: {type: string}
@@ -1005,6 +1023,7 @@ components:
         corrupt_count: {type: integer}
         unreachable_count: {type: integer}
         underreplicated_count: {type: integer}
+        colocated_count: {type: integer}
     CollectionReport:
       type: object
       properties:
@@ -1278,6 +1297,8 @@ components:
         state: {type: string, enum: [active, draining, removed]}
         live: {type: boolean}
         down_seconds: {type: integer}
+        rack: {type: string}
+        maintenance_until: {type: string, format: date-time, description: Set while the node is in maintenance.}
         version: {type: string, description: The build of the node's last start.}
         task_state: {type: string, enum: [accepted, finishing, cordoned, no-sandbox], description: Absent if the node is not meant to run tasks.}
         sourceless_repair_count: {type: integer, description: The pending repairs that find no intact copy on a live node.}
@@ -1290,6 +1311,26 @@ components:
         copy_count: {type: integer}
         running_task_count: {type: integer}
         queued_task_count: {type: integer}
+    NodeSelection:
+      type: object
+      description: Either nodes or a rack.
+      properties:
+        nodes: {type: array, items: {type: string}}
+        rack: {type: string}
+    MaintenanceRequest:
+      type: object
+      properties:
+        nodes: {type: array, items: {type: string}}
+        rack: {type: string}
+        duration_seconds: {type: number, description: From 1 to 604800. Absent with end.}
+        end: {type: boolean, description: Without nodes or a rack it applies to all nodes.}
+    StopCheck:
+      type: object
+      required: [nodes, problems, warnings]
+      properties:
+        nodes: {type: array, items: {type: string}}
+        problems: {type: array, items: {type: string}, description: Empty if the nodes can stop.}
+        warnings: {type: array, items: {type: string}}
     User:
       type: object
       required: [name]

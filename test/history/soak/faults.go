@@ -66,6 +66,7 @@ var faults = map[string]func(*run) error{
 	"remove-site":             func(r *run) error { return r.removeSite(api.ChangeRequest{}) },
 	"force-remove-site":       func(r *run) error { return r.removeSite(api.ChangeRequest{Force: true}) },
 	"temporarily-remove-site": func(r *run) error { return r.removeSite(api.ChangeRequest{Temporary: true}) },
+	"maintenance":             (*run).killNodesInMaintenance,
 	"lose-storage":            (*run).loseStorageNode,
 	"add-storage":             func(r *run) error { _, err := r.growCluster(); return err },
 }
