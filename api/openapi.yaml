@@ -651,6 +651,21 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/ChangePlan"}
         default: {$ref: "#/components/responses/Error"}
+  /admin/upgrade:
+    get:
+      summary: Show the active version and the nodes that lack the newest one (administrators only)
+      responses:
+        "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/UpgradeStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /admin/upgrade/finalize:
+    post:
+      summary: Activate the newest version; Conflict while a node lacks it (administrators only)
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/FinalizeRequest"}}}
+      responses:
+        "200": {description: The status., content: {application/json: {schema: {$ref: "#/components/schemas/UpgradeStatus"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /admin/ok-to-stop:
     post:
       summary: Check whether nodes can stop while every object stays readable and writes continue (administrators only)
@@ -1311,6 +1326,17 @@ components:
         copy_count: {type: integer}
         running_task_count: {type: integer}
         queued_task_count: {type: integer}
+    UpgradeStatus:
+      type: object
+      required: [active_version, target_version, pending_nodes]
+      properties:
+        active_version: {type: integer, description: The format that the nodes write.}
+        target_version: {type: integer, description: The newest format that any node has.}
+        pending_nodes: {type: array, items: {type: string}, description: Those that have not started with target_version.}
+    FinalizeRequest:
+      type: object
+      properties:
+        force: {type: boolean, description: Ignore the pending nodes that are down.}
     NodeSelection:
       type: object
       description: Either nodes or a rack.

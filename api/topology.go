@@ -123,8 +123,25 @@ type StopCheck struct {
 
 // MaintenanceRequest starts or extends the maintenance of nodes if they pass a StopCheck, or ends it.
 type MaintenanceRequest struct {
-	NodeSelection
-	DurationSeconds float64 `json:"duration_seconds,omitempty"`
+	// Nodes and Rack are as in NodeSelection.
+	Nodes           []string `json:"nodes,omitempty"`
+	Rack            string   `json:"rack,omitempty"`
+	DurationSeconds float64  `json:"duration_seconds,omitempty"`
 	// End without a selection applies to all nodes.
 	End bool `json:"end,omitempty"`
+}
+
+// UpgradeStatus describes a rolling upgrade. None is in progress if the two versions are equal.
+type UpgradeStatus struct {
+	// ActiveVersion is the format that the nodes write, and TargetVersion the newest that any of them has.
+	ActiveVersion uint32 `json:"active_version"`
+	TargetVersion uint32 `json:"target_version"`
+	// PendingNodes have not started with a binary of TargetVersion.
+	PendingNodes []string `json:"pending_nodes"`
+}
+
+// FinalizeRequest activates UpgradeStatus.TargetVersion.
+type FinalizeRequest struct {
+	// Force ignores the pending nodes that are down. They need the new binary to join again.
+	Force bool `json:"force,omitempty"`
 }

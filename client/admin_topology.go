@@ -70,3 +70,13 @@ func (c *Client) CheckStop(ctx context.Context, nodes api.NodeSelection) (*api.S
 func (c *Client) SetMaintenance(ctx context.Context, change api.MaintenanceRequest) (*api.StopCheck, error) {
 	return callAPI[api.StopCheck](ctx, c, request{method: http.MethodPost, path: "admin/maintenance", holdTime: changeHoldTime}, change)
 }
+
+// GetUpgradeStatus requires an administrator.
+func (c *Client) GetUpgradeStatus(ctx context.Context) (*api.UpgradeStatus, error) {
+	return callAPI[api.UpgradeStatus](ctx, c, request{method: http.MethodGet, path: "admin/upgrade"}, nil)
+}
+
+// FinalizeUpgrade ends a rolling upgrade, after which no node can go back. It requires an administrator.
+func (c *Client) FinalizeUpgrade(ctx context.Context, change api.FinalizeRequest) (*api.UpgradeStatus, error) {
+	return callAPI[api.UpgradeStatus](ctx, c, request{method: http.MethodPost, path: "admin/upgrade/finalize"}, change)
+}

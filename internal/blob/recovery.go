@@ -50,7 +50,7 @@ func (s *Store) recoverDirectory(directory string) (err error) {
 	return s.recoverLargeCopies()
 }
 
-// ratchetFormatVersion adds the marker of the current version, which every earlier binary refuses.
+// ratchetFormatVersion adds the marker of the active version, which every earlier binary refuses.
 func (s *Store) ratchetFormatVersion(directory string) error {
 	names, err := s.fs.List(directory)
 	if err != nil {
@@ -64,7 +64,7 @@ func (s *Store) ratchetFormatVersion(directory string) error {
 			}
 		}
 	}
-	marker, err := s.fs.OpenReadWrite(s.fs.PathJoin(directory, formatPrefix+strconv.Itoa(format.Current)), vfs.WriteCategoryUnspecified)
+	marker, err := s.fs.OpenReadWrite(s.fs.PathJoin(directory, formatPrefix+fmt.Sprint(format.GetActive())), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ func newAdminCommand() *cobra.Command {
 	return newGroupCommand("admin", "Inspect the cluster and manage users",
 		newCertificateCommand(),
 		newAdminStatusCommand(), newAdminNodeCommand(), newAdminSiteCommand(), newAdminBucketCommand(),
+		newAdminUpgradeCommand(),
 		newAdminFsckCommand(), newAdminGCCommand(), newAdminAuditCommand(), newAdminCPUCommand(),
 		newAdminBackupCommand(), newAdminReleaseBackupCommand(), newAdminRestoreCommand(), newAdminSalvageCommand(),
 		newGroupCommand("user", "Manage users", newUserAddCommand(), newUserListCommand(), newUserRemoveCommand()),

@@ -42,7 +42,7 @@ They then get no new tasks or copies, and are not repaired while they are down. 
 	duration := flags.Duration("for", 0, "end the maintenance after this time, at most 168h")
 	flags.BoolVar(&request.End, "end", false, "end the maintenance now")
 	flags.StringVar(&request.Rack, "rack", "", "select all nodes of this rack")
-	flags.Bool("yes", false, "accepted as by the other node commands; this one applies the change without it")
+	addRedundantYesFlag(command)
 	command.MarkFlagsMutuallyExclusive("for", "end")
 	command.MarkFlagsOneRequired("for", "end")
 	command.Args = func(_ *cobra.Command, nodes []string) error {
@@ -87,4 +87,9 @@ func printStopCheck(in *invocation, check *api.StopCheck, asJSON bool, summary s
 		_, err = fmt.Fprintf(in.stdout, "%s: %s\n", summary, cmp.Or(escapeText(strings.Join(check.Nodes, ", ")), "all nodes"))
 	}
 	return err
+}
+
+// addRedundantYesFlag lets a command without a plan be called like those that have one.
+func addRedundantYesFlag(command *cobra.Command) {
+	command.Flags().Bool("yes", false, "accepted as by other commands; this one applies the change without it")
 }

@@ -129,7 +129,7 @@ func amendBackup(batch *pebble.Batch, encoded []byte) error {
 	if err := machine.Load(batch); err != nil {
 		return err
 	}
-	return machine.amendMap(batch, encoded, format.Current)
+	return machine.amendMap(batch, encoded, format.GetActive())
 }
 
 // EncodeAmendmentCommand returns the command that applies amendment to a control group which continues from an old replica.
@@ -138,7 +138,7 @@ func EncodeAmendmentCommand(amendment *clusterpb.BackupAmendment) ([]byte, error
 	if err != nil {
 		return nil, err
 	}
-	return (&clusterpb.Command{FormatVersion: format.Current, Operation: &clusterpb.Command_AmendMap{AmendMap: encoded}}).MarshalVT()
+	return (&clusterpb.Command{FormatVersion: format.GetActive(), Operation: &clusterpb.Command_AmendMap{AmendMap: encoded}}).MarshalVT()
 }
 
 // amendMap leaves an empty map empty, and saves the nodes and the topology for its initial rows. The order of its rows varies, but not their result.

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -36,6 +37,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return setNodeCordon(m, operation.SetNodeCordon)
 	case *clusterpb.Command_SetMaintenance:
 		return setMaintenance(m, operation.SetMaintenance)
+	case *clusterpb.Command_FinalizeUpgrade:
+		return finalizeUpgrade(m, operation.FinalizeUpgrade)
 	case *clusterpb.Command_SetReplicas:
 		return setReplicas(m, operation.SetReplicas)
 	case *clusterpb.Command_SetDataSites:
@@ -117,7 +120,7 @@ func registerNode(m *Map, request *clusterpb.Node) ([]*clusterpb.Row, error) {
 	case !request.HasRole(clusterpb.Role_ROLE_METADATA) && m.hasReplica(id):
 		return nil, rpc.Errorf(rpc.Conflict, "node %q holds Raft replicas and must keep the metadata role", request.Name)
 	}
-	if err := m.checkRack(request); err != nil {
+	if err := cmp.Or(m.checkRack(request), m.checkVersion(request)); err != nil {
 		return nil, err
 	}
 	node := proto.CloneOf(request)

@@ -159,7 +159,10 @@ func (s *ControlServer) handlePropose(
 }
 
 func (s *ControlServer) propose(ctx context.Context, command *clusterpb.Command) (*clusterpb.Outcome, error) {
-	command.FormatVersion = format.Current
+	if hasUnknownOperation(command) {
+		return nil, rpc.Errorf(rpc.Invalid, "the command has an operation that this replica's release lacks")
+	}
+	command.FormatVersion = format.GetActive()
 	if err := s.member.sealSecrets(command); err != nil {
 		return nil, err
 	}

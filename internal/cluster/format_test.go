@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/format"
@@ -20,7 +21,8 @@ func TestFormatVersionOnlyRisesAndAnUnknownOneIsRefused(t *testing.T) {
 	}
 	future, err := (&clusterpb.Command{FormatVersion: format.Current + 1}).MarshalVT()
 	require.NoError(t, err)
-	for _, command := range [][]byte{future, {0xff}} {
+	unknownOperation := protowire.AppendBytes(protowire.AppendTag(nil, 9999, protowire.BytesType), nil)
+	for _, command := range [][]byte{future, {0xff}, unknownOperation} {
 		_, err = r.Apply(r.database.NewIndexedBatch(), 0, command)
 		require.ErrorIs(t, err, format.ErrUnsupported)
 	}

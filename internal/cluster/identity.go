@@ -36,6 +36,9 @@ func (m *Member) checkIdentity(next *Map) error {
 	if actual, configured := describeCluster(next.settings), describeCluster(m.config.buildSettings()); actual != configured {
 		return rpc.Errorf(rpc.Conflict, "the cluster has %s, and this node's %s has %s", actual, ConfigFileName, configured)
 	}
+	if err := next.checkVersion(m.self); err != nil {
+		return err
+	}
 	row, current := next.GetNode(m.id), m.GetMap()
 	// The registration refuses another name or site.
 	if row.GetName() != m.self.Name || row.Site != m.self.Site || row.Address == m.self.Address {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -67,7 +68,9 @@ func NewInitialAdministrator() *clusterpb.User {
 
 // buildInitialRows returns the rows that the control group's first command installs.
 func (c *Config) buildInitialRows() []*clusterpb.Row {
-	return append(c.buildTopologyRows(),
+	rows := c.buildTopologyRows()
+	rows[0].GetSettings().ActiveVersion = format.Current
+	return append(rows,
 		newUserRow(NewInitialAdministrator()),
 		newAccessKeyRow(&clusterpb.AccessKey{Id: c.Administrator.AccessKey, Secret: c.Administrator.SecretKey, UserId: AdministratorID}))
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -111,7 +112,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 	peer := config.Transport.Self()
 	self := &clusterpb.Node{
 		Id: uint32(peer.ID), Name: peer.Name, Site: peer.Site, Address: config.Address, Version: config.Version,
-		Rack:           config.Rack,
+		Rack: config.Rack, NewestVersion: format.Current,
 		Roles:          slices.Compact(slices.Sorted(slices.Values(config.Roles))),
 		TaskMillicores: config.TaskMillicores, TaskMemoryBytes: config.TaskMemoryBytes, TaskDiskBytes: config.TaskDiskBytes,
 	}

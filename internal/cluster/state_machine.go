@@ -147,6 +147,9 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	if err := format.CheckVersion("a control command", commandVersion); err != nil {
 		return nil, err
 	}
+	if hasUnknownOperation(command) {
+		return nil, fmt.Errorf("%w: a control command has an unknown operation", format.ErrUnsupported)
+	}
 	if amendment := command.GetAmendMap(); amendment != nil {
 		// The version stays until the epoch begins.
 		return nil, s.amendMap(batch, amendment, commandVersion)

@@ -235,7 +235,8 @@ func (s *store) readAppliedState(reader pebble.Reader) (appliedState, error) {
 
 func writeAppliedState(batch *pebble.Batch, state appliedState) error {
 	value, err := (&consensuspb.AppliedState{
-		FormatVersion: format.Current, Index: state.index, Term: state.term, Membership: state.membership,
+		// The state hash covers this row, so it cannot follow the active version, which nodes learn at different entries.
+		FormatVersion: format.Version4, Index: state.index, Term: state.term, Membership: state.membership,
 		Nonce: state.nonce, NonceIndex: state.nonceIndex, Epoch: state.epoch, HaltReason: state.haltReason, GapIndex: state.gapIndex,
 	}).MarshalVT()
 	if err != nil {

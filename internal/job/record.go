@@ -79,7 +79,7 @@ func PutRecordInTerm(ctx context.Context, records *metadata.Client, record *jobp
 }
 
 func WriteRecord(ctx context.Context, putJob func(context.Context, *metadatapb.Job) (uint64, error), record *jobpb.Record, nonce uint64) error {
-	record.FormatVersion = format.Current
+	record.FormatVersion = format.GetActive()
 	body, err := record.MarshalVT()
 	if err != nil {
 		return err

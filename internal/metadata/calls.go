@@ -8,8 +8,8 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -80,7 +80,7 @@ func (c *Client) prepareCommand(ctx context.Context, shardID uint32, mutations [
 
 func (c *Client) newProposal(ctx context.Context, shardID uint32, mutations [][]byte, durability consensus.Durability) *metadatapb.ProposeRequest {
 	state, work := &c.shards[shardID], credit.GetWork(ctx)
-	command := &metadatapb.Command{Version: shard.FormatVersion, Node: uint32(c.transport.Self().ID), UnixMs: time.Now().UnixMilli(), Mutations: mutations}
+	command := &metadatapb.Command{Version: format.GetActive(), Node: uint32(c.transport.Self().ID), UnixMs: time.Now().UnixMilli(), Mutations: mutations}
 	command.Writer, command.Progress = state.writer.getProgress()
 	command.Resolutions = state.resolutions.takeAll()
 	return &metadatapb.ProposeRequest{Shard: shardID, Command: command, Majority: durability == consensus.Majority, WorkClass: uint32(work.Class), WorkCost: work.Cost}

@@ -38,7 +38,7 @@ func (s *Server) runCleanup(ctx context.Context, local *replica) {
 
 func (r *replica) removeObsoleteRows(ctx context.Context, minimumIndex uint64) error {
 	for cursor := []byte{}; cursor != nil; {
-		command := &metadatapb.Command{Version: format.Current, UnixMs: time.Now().UnixMilli()}
+		command := &metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli()}
 		var searchDuration time.Duration
 		err := r.group.View(ctx, minimumIndex, func(database *pebble.DB) (err error) {
 			start := time.Now()

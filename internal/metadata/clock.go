@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -76,7 +77,7 @@ func newReplicaMachine(shardID uint32) *replicaMachine {
 // encodeClockCommand is consensus.GroupConfig.EncodeClockCommand.
 func (m *replicaMachine) encodeClockCommand() []byte {
 	own, now := m.clocks.own.Load(), time.Now()
-	command := &metadatapb.Command{Version: shard.FormatVersion, Clock: &metadatapb.ClockReading{ClockId: own.clockID, TimeMs: own.convertTime(now), UnixS: now.Unix()}}
+	command := &metadatapb.Command{Version: format.GetActive(), Clock: &metadatapb.ClockReading{ClockId: own.clockID, TimeMs: own.convertTime(now), UnixS: now.Unix()}}
 	encoded, _ := command.MarshalVT() // It never fails.
 	return encoded
 }

@@ -57,7 +57,7 @@ func (r *replica) proposeExpiry(ctx context.Context, holds []shard.Hold) error {
 		group.Go(func() error {
 			encoded, err := newEndHold(hold.SnapshotID, hold.Attempt, true).MarshalVT()
 			if err == nil {
-				command := &metadatapb.Command{Version: format.Current, UnixMs: time.Now().UnixMilli(), Mutations: [][]byte{encoded}}
+				command := &metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli(), Mutations: [][]byte{encoded}}
 				_, err = r.proposeCommand(ctx, command, consensus.Majority)
 			}
 			return err

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -66,7 +67,7 @@ func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
 	verdict, err := r.chooseVerdict(ctx, write)
 	if err == nil {
 		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Verdict: verdict, Probed: write.Blob.Copies}
-		command := &metadatapb.Command{Version: shard.FormatVersion, UnixMs: time.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
+		command := &metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
 		_, err = r.local.proposeCommand(ctx, command, consensus.Majority)
 	}
 	r.server.logger.Debug("resolution of a staged write ended", "shard", r.shardID, "key", write.Key, "verdict", verdict, "error", err)

@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -208,9 +209,9 @@ func (s *Server) handlePropose(_ rpc.NodeID, request *metadatapb.ProposeRequest,
 }
 
 func (r *replica) startProposal(request *metadatapb.ProposeRequest, reply func(*metadatapb.ProposeResponse, error)) error {
-	// A replica cannot apply a command of another version, so none may enter the log.
-	if version := request.Command.GetVersion(); version != shard.FormatVersion {
-		return rpc.Errorf(rpc.Invalid, "command has version %d, expected %d", version, shard.FormatVersion)
+	// A replica cannot apply a command of a later version, so none may enter the log.
+	if version := request.Command.GetVersion(); version < format.OldestActive || version > shard.FormatVersion {
+		return rpc.Errorf(rpc.Invalid, "command has version %d, expected %d to %d", version, format.OldestActive, shard.FormatVersion)
 	}
 	durability := consensus.AllSites
 	if request.Majority {

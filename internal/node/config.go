@@ -105,6 +105,8 @@ type Config struct {
 
 	// ownsProcess is set by Run.
 	ownsProcess bool
+	// stopped is closed when Run is asked to end.
+	stopped <-chan struct{}
 }
 
 func (c *Config) hasRole(role clusterpb.Role) bool { return slices.Contains(c.Roles, role) }

@@ -56,24 +56,40 @@ func encodeIdentity(text string) string {
 	return fmt.Sprintf("%s\n%08x\n", text, crc32.ChecksumIEEE([]byte(text)))
 }
 
-// claimDataDirectory refuses a directory of an unknown format, and that of another node or cluster, whose Raft votes and
-// copies this node would take for its own. It raises the format version before anything else is written, so that earlier
-// binaries refuse the directory. An absent or damaged identity file is rewritten, so a damaged disk can recover.
-func claimDataDirectory(directory, clusterID, nodeName string) error {
-	path, expectedOwner := filepath.Join(directory, identityFileName), fmt.Sprintf("cluster=%s node=%s", clusterID, nodeName)
-	content, _ := os.ReadFile(path) // An unreadable file is a damaged one.
-	if stored, _, _ := strings.Cut(string(content), "\n"); string(content) == encodeIdentity(stored) {
-		var version uint32
-		_, _ = fmt.Sscanf(stored, "format=%d", &version) // 0 is unsupported.
-		if err := format.CheckVersion("data directory "+directory, version); err != nil {
-			return err
-		}
-		if _, owner, _ := strings.Cut(stored, " "); owner != expectedOwner {
-			return fmt.Errorf("data directory %s belongs to %q, expected %q", directory, owner, expectedOwner)
-		}
-		if version == format.Current {
-			return nil
-		}
+// readDirectoryVersion refuses a directory of an unknown format, and that of another node or cluster, whose Raft votes
+// and copies this node would take for its own. It returns 0 for an absent or damaged identity file, so a damaged disk
+// can recover.
+func readDirectoryVersion(directory, clusterID, nodeName string) (version uint32, err error) {
+	content, _ := os.ReadFile(filepath.Join(directory, identityFileName)) // An unreadable file is a damaged one.
+	stored, _, _ := strings.Cut(string(content), "\n")
+	if string(content) != encodeIdentity(stored) {
+		return 0, nil
 	}
-	return durable.ReplaceFile(vfs.Default, path, []byte(encodeIdentity(fmt.Sprintf("format=%d %s", format.Current, expectedOwner))))
+	_, _ = fmt.Sscanf(stored, "format=%d", &version) // 0 is unsupported.
+	if err := format.CheckVersion("data directory "+directory, version); err != nil {
+		return 0, err
+	}
+	if _, owner, _ := strings.Cut(stored, " "); owner != formatOwner(clusterID, nodeName) {
+		return 0, fmt.Errorf("data directory %s belongs to %q, expected %q", directory, owner, formatOwner(clusterID, nodeName))
+	}
+	return version, nil
+}
+
+func formatOwner(clusterID, nodeName string) string {
+	return fmt.Sprintf("cluster=%s node=%s", clusterID, nodeName)
+}
+
+// claimDataDirectory activates the later of minVersion and the directory's version. It records that before anything
+// else is written in it, so that earlier binaries refuse the directory.
+func claimDataDirectory(directory, clusterID, nodeName string, minVersion uint32) error {
+	version, err := readDirectoryVersion(directory, clusterID, nodeName)
+	if err == nil && version < minVersion {
+		version = minVersion
+		identity := encodeIdentity(fmt.Sprintf("format=%d %s", version, formatOwner(clusterID, nodeName)))
+		err = durable.ReplaceFile(vfs.Default, filepath.Join(directory, identityFileName), []byte(identity))
+	}
+	if err == nil {
+		format.Activate(version)
+	}
+	return err
 }

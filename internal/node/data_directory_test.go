@@ -18,7 +18,7 @@ func TestIdentityVersionRisesAndALaterOneIsKept(t *testing.T) {
 	encode := func(version int) string { return encodeIdentity(fmt.Sprintf("format=%d cluster=c node=n", version)) }
 	for stored, expected := range map[int]int{format.Version1: format.Current, format.Current + 1: format.Current + 1} {
 		require.NoError(t, os.WriteFile(path, []byte(encode(stored)), 0o600))
-		if err := claimDataDirectory(directory, "c", "n"); stored > format.Current {
+		if err := claimDataDirectory(directory, "c", "n", format.Current); stored > format.Current {
 			require.ErrorIs(t, err, format.ErrUnsupported)
 		} else {
 			require.NoError(t, err)

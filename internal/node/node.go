@@ -23,6 +23,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/job/agent"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
@@ -72,7 +73,8 @@ type Node struct {
 	closeOnce sync.Once
 }
 
-// Start starts the node's roles and returns without waiting for other nodes. It changes no process-wide setting.
+// Start starts the node's roles and returns without waiting for other nodes, except under Run after an upgrade.
+// It changes no process-wide setting.
 func Start(config Config) (*Node, error) {
 	n := &Node{config: config, logger: config.Logger, budget: credit.NewBudget(config.MinJobCPUPercent), failure: make(chan error, 1), registry: prometheus.NewRegistry()}
 	if n.logger == nil {
@@ -82,6 +84,7 @@ func Start(config Config) (*Node, error) {
 		n.openDataDirectory, n.checkAdvertiseAddress, n.openListeners, n.openStore, n.openSandboxes, n.createMember,
 		n.createObjectService, n.startMetadata, n.startStorage, n.startMaintenance,
 		n.startScheduler, n.joinCluster, n.startGateway, n.startProfiler, n.startMetrics, n.startTaskRetries,
+		n.startVersionActivation,
 	}
 	for _, step := range steps {
 		if err := step(); err != nil {
@@ -152,7 +155,10 @@ func (n *Node) openDataDirectory() (err error) {
 		return err
 	}
 	n.closers = append(n.closers, func() error { return unlockDataDirectory(lock) })
-	return claimDataDirectory(n.config.DataDirectory, n.clusterConfig.ClusterID, n.config.Name)
+	if err := n.waitForUpgradeQuorum(); err != nil {
+		return err
+	}
+	return n.activateVersion(format.OldestActive)
 }
 
 func (n *Node) createTransport(certificates *pki.Source, address string) (*rpc.Transport, error) {

@@ -35,8 +35,11 @@ func Run(ctx context.Context, config Config) error {
 	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() <= smallMachineCores {
 		runtime.GOMAXPROCS(runtime.NumCPU() + config.countSyncingRoles())
 	}
-	config.ownsProcess = true
+	config.ownsProcess, config.stopped = true, ctx.Done()
 	n, err := Start(config)
+	if errors.Is(err, errStoppedBeforeUpgrade) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}

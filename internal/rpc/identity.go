@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// identityProbeTimeout bounds FindDuplicate.
+// identityProbeTimeout bounds FindDuplicate and ProbePeer.
 const identityProbeTimeout = 3 * time.Second
 
 var errOtherCluster = errors.New("the cluster configurations differ")
@@ -23,6 +23,8 @@ type Identity struct {
 	Incarnation uint64
 	// HasJoined is set once the cluster map has confirmed the process's configuration.
 	HasJoined bool
+	// IsWaiting is set by a process that only exchanges greetings. It closes each connection after that.
+	IsWaiting bool `json:",omitempty"`
 }
 
 func (i Identity) checkCompatible(peer greeting) error {
@@ -45,18 +47,31 @@ func (t *Transport) GetClusterMismatch() error {
 
 // FindDuplicate reports whether another process answers at address under this node's name.
 func (t *Transport) FindDuplicate(address string) bool {
-	ctx, cancel := context.WithTimeout(t.ctx, identityProbeTimeout)
-	defer cancel()
 	peer := t.config.Self
 	peer.Address = address
+	received, _ := t.exchangeGreetings(peer) // An incompatible peer has still named itself.
+	return received.Peer.Name == peer.Name && received.Identity.Incarnation != t.identity.Load().Incarnation
+}
+
+// ProbePeer returns the identity of peer if this node could serve with it.
+func (t *Transport) ProbePeer(peer Peer) (Identity, error) {
+	received, err := t.exchangeGreetings(peer)
+	if err == nil && received.Peer.Name != peer.Name {
+		err = fmt.Errorf("%s is node %s, expected %s", peer.Address, received.Peer.Name, peer.Name)
+	}
+	return received.Identity, err
+}
+
+func (t *Transport) exchangeGreetings(peer Peer) (greeting, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, identityProbeTimeout)
+	defer cancel()
 	connection, err := t.config.Dial(ctx, peer)
 	if err != nil {
-		return false
+		return greeting{}, err
 	}
 	defer connection.Close()
-	stream, own := t.newStream(connection), t.buildGreeting(Control, t.GetHistory())
-	received, _ := stream.performHandshake(ctx, t.secureStream(stream, tls.Client), own) // An incompatible peer has still named itself.
-	return received.Peer.Name == peer.Name && received.Identity.Incarnation != own.Identity.Incarnation
+	stream := t.newStream(connection)
+	return stream.performHandshake(ctx, t.secureStream(stream, tls.Client), t.buildGreeting(Control, t.GetHistory()))
 }
 
 // CloseDataConnections makes later Data and Bulk calls to id dial its current address.

@@ -61,6 +61,10 @@ func (t *Transport) serveConnection(connection net.Conn) {
 		_ = connection.Close()
 		return
 	}
+	if t.identity.Load().IsWaiting {
+		_ = connection.Close()
+		return
+	}
 	defer t.closeWithPeriod(period, stream, received.Peer)()
 	// A peer that dials this node is running, so the next call or probe may dial it at once.
 	peer := t.addPeer(received.Peer)

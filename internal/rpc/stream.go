@@ -12,12 +12,11 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rawtcp"
 )
 
 const (
-	// protocolVersion changes with the frame layout, the meaning of any message, or format.Current. Only equal versions communicate.
-	protocolVersion = 4
 	// handshakeTimeout bounds the TCP and TLS handshakes and the exchange of greetings.
 	handshakeTimeout = 5 * time.Second
 	readBufferSize   = 32 << 10
@@ -74,15 +73,20 @@ type stream struct {
 
 // greeting is the first line in each direction.
 type greeting struct {
-	Version  int
-	Peer     Peer
-	Class    Class
-	History  History
-	Identity Identity
+	// Version is the active format version, which also covers the frames and the meaning of every message.
+	// NewestVersion is absent before version 4.
+	Version, NewestVersion uint32
+	Peer                   Peer
+	Class                  Class
+	History                History
+	Identity               Identity
 }
 
 func (t *Transport) buildGreeting(class Class, history History) greeting {
-	return greeting{Version: protocolVersion, Peer: t.config.Self, Class: class, History: history, Identity: *t.identity.Load()}
+	return greeting{
+		Version: format.GetActive(), NewestVersion: format.Current,
+		Peer: t.config.Self, Class: class, History: history, Identity: *t.identity.Load(),
+	}
 }
 
 func (t *Transport) newStream(connection net.Conn) *stream {
@@ -113,9 +117,9 @@ func (s *stream) performHandshake(ctx context.Context, secure net.Conn, own gree
 	if err := json.Unmarshal(line[:count], &received); err != nil {
 		return greeting{}, fmt.Errorf("decode greeting: %w", err)
 	}
-	if received.Version != protocolVersion {
-		return received, fmt.Errorf("%w: peer %s has protocol version %d, expected %d; all nodes must run compatible releases",
-			errOtherVersion, received.Peer.Name, received.Version, protocolVersion)
+	if !format.CanServeWith(received.Version, received.NewestVersion) {
+		return received, fmt.Errorf("%w: peer %s has protocol version %d, expected %d to %d; all nodes must run compatible releases",
+			errOtherVersion, received.Peer.Name, received.Version, format.GetActive(), format.Current)
 	}
 	if own.Class == Bulk || received.Class == Bulk {
 		s.socket.reader = bufio.NewReaderSize(s.socket.reader, bulkReadBufferSize)

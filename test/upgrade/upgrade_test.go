@@ -2,7 +2,10 @@ package upgrade
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -195,13 +198,19 @@ func testReleaseAndCurrentCodeRefuseEachOther(t *testing.T, r release) {
 	objects := map[string][]byte{"key": []byte("data")}
 	harness.PutObjects(t, c.East, objects)
 
-	// The witness is dialed and dials.
+	// A node that was upgraded alone leaves its directory as it was, and can go back.
 	require.NoError(t, c.Stop(ctx, nodes...))
+	before := hashDataDirectories(t, c, nodes)
 	c.SetBinary(harness.Binary)
 	require.NoError(t, c.Start(ctx, nodes...))
 	for _, node := range nodes {
 		waitForLogLine(t, c, node, fmt.Sprintf(`refused a node of another version.*has protocol version %d, expected \d`, r.version))
 	}
+	require.NoError(t, c.Stop(ctx, nodes...))
+	require.Equal(t, before, hashDataDirectories(t, c, nodes))
+	c.SetBinary(release)
+	require.NoError(t, errors.Join(c.Start(ctx, nodes...), c.WaitUntilReady(ctx), c.Down(ctx)))
+	startCurrentBinary(c)
 
 	// The release refuses the directories, also without their identity files, and leaves them usable.
 	require.NoError(t, c.Down(ctx))
@@ -227,4 +236,19 @@ func testReleaseAndCurrentCodeRefuseEachOther(t *testing.T, r release) {
 	c.SetBinary(release)
 	require.NoError(t, c.Start(ctx, "west-scheduler-1"))
 	waitForLogLine(t, c, "west-scheduler-1", fmt.Sprint(`has protocol version \d, expected `, r.version))
+}
+
+func hashDataDirectories(t *testing.T, c *harness.Cluster, nodes []string) map[string][sha256.Size]byte {
+	hashes := map[string][sha256.Size]byte{}
+	for _, node := range nodes {
+		require.NoError(t, filepath.WalkDir(c.GetDataDirectory(node), func(path string, entry fs.DirEntry, err error) error {
+			var content []byte
+			if err == nil && entry.Type().IsRegular() {
+				content, err = os.ReadFile(path)
+			}
+			hashes[path] = sha256.Sum256(content)
+			return err
+		}))
+	}
+	return hashes
 }

@@ -52,8 +52,10 @@ type Settings struct {
 	IsSalvagePending bool `protobuf:"varint,30,opt,name=is_salvage_pending,json=isSalvagePending,proto3" json:"is_salvage_pending,omitempty"`
 	// Every node saves the settings, so this outlives the loss of the control group.
 	IsInitialKeyRevoked bool `protobuf:"varint,31,opt,name=is_initial_key_revoked,json=isInitialKeyRevoked,proto3" json:"is_initial_key_revoked,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The format version that the nodes write, unless their binaries need a later one. Absent after an upgrade to version 4.
+	ActiveVersion uint32 `protobuf:"varint,32,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -189,6 +191,13 @@ func (x *Settings) GetIsInitialKeyRevoked() bool {
 		return x.IsInitialKeyRevoked
 	}
 	return false
+}
+
+func (x *Settings) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
 }
 
 type Group struct {
@@ -955,6 +964,59 @@ func (x *MaintenanceChange) GetExpiredUnixMs() int64 {
 	return 0
 }
 
+type Finalization struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Nodes that are down, and that may have an earlier binary.
+	IgnoredNodes  []uint32 `protobuf:"fixed32,2,rep,packed,name=ignored_nodes,json=ignoredNodes,proto3" json:"ignored_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Finalization) Reset() {
+	*x = Finalization{}
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Finalization) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Finalization) ProtoMessage() {}
+
+func (x *Finalization) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Finalization.ProtoReflect.Descriptor instead.
+func (*Finalization) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Finalization) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Finalization) GetIgnoredNodes() []uint32 {
+	if x != nil {
+		return x.IgnoredNodes
+	}
+	return nil
+}
+
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Random, unless the command begins a retry, and the same in every resend.
@@ -996,6 +1058,7 @@ type Command struct {
 	//	*Command_ResumeKeys
 	//	*Command_SetSalvagePending
 	//	*Command_SetMaintenance
+	//	*Command_FinalizeUpgrade
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1003,7 +1066,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1078,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[10]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1091,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Command) GetId() []byte {
@@ -1296,6 +1359,15 @@ func (x *Command) GetSetMaintenance() *MaintenanceChange {
 	return nil
 }
 
+func (x *Command) GetFinalizeUpgrade() *Finalization {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_FinalizeUpgrade); ok {
+			return x.FinalizeUpgrade
+		}
+	}
+	return nil
+}
+
 type isCommand_Operation interface {
 	isCommand_Operation()
 }
@@ -1406,6 +1478,10 @@ type Command_SetMaintenance struct {
 	SetMaintenance *MaintenanceChange `protobuf:"bytes,62,opt,name=set_maintenance,json=setMaintenance,proto3,oneof"`
 }
 
+type Command_FinalizeUpgrade struct {
+	FinalizeUpgrade *Finalization `protobuf:"bytes,63,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
 func (*Command_RegisterNode) isCommand_Operation() {}
 
 func (*Command_SetNodeState) isCommand_Operation() {}
@@ -1454,6 +1530,8 @@ func (*Command_SetSalvagePending) isCommand_Operation() {}
 
 func (*Command_SetMaintenance) isCommand_Operation() {}
 
+func (*Command_FinalizeUpgrade) isCommand_Operation() {}
+
 // Outcome is the result of a command's first application.
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1472,7 +1550,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1484,7 +1562,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[11]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1497,7 +1575,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Outcome) GetCode() uint32 {
@@ -1549,7 +1627,7 @@ type MapCursor struct {
 
 func (x *MapCursor) Reset() {
 	*x = MapCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1639,7 @@ func (x *MapCursor) String() string {
 func (*MapCursor) ProtoMessage() {}
 
 func (x *MapCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[12]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1652,7 @@ func (x *MapCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MapCursor.ProtoReflect.Descriptor instead.
 func (*MapCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MapCursor) GetVersion() uint64 {
@@ -1608,7 +1686,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1620,7 +1698,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[13]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1633,7 +1711,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProposeRequest) GetCommand() *Command {
@@ -1664,7 +1742,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1676,7 +1754,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[14]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1689,7 +1767,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProposeResponse) GetOutcome() *Outcome {
@@ -1741,7 +1819,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1831,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[15]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1844,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Heartbeat) GetStatus() *NodeStatus {
@@ -1799,7 +1877,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +1889,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[16]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +1902,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HeartbeatResponse) GetMapVersion() uint64 {
@@ -1845,7 +1923,7 @@ type LivenessCursor struct {
 
 func (x *LivenessCursor) Reset() {
 	*x = LivenessCursor{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1857,7 +1935,7 @@ func (x *LivenessCursor) String() string {
 func (*LivenessCursor) ProtoMessage() {}
 
 func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[17]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1870,7 +1948,7 @@ func (x *LivenessCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessCursor.ProtoReflect.Descriptor instead.
 func (*LivenessCursor) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LivenessCursor) GetTable() uint64 {
@@ -1901,7 +1979,7 @@ type LivenessEntry struct {
 
 func (x *LivenessEntry) Reset() {
 	*x = LivenessEntry{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1991,7 @@ func (x *LivenessEntry) String() string {
 func (*LivenessEntry) ProtoMessage() {}
 
 func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[18]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2004,7 @@ func (x *LivenessEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessEntry.ProtoReflect.Descriptor instead.
 func (*LivenessEntry) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LivenessEntry) GetNode() uint32 {
@@ -1968,7 +2046,7 @@ type LivenessDelta struct {
 
 func (x *LivenessDelta) Reset() {
 	*x = LivenessDelta{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1980,7 +2058,7 @@ func (x *LivenessDelta) String() string {
 func (*LivenessDelta) ProtoMessage() {}
 
 func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[19]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1993,7 +2071,7 @@ func (x *LivenessDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LivenessDelta.ProtoReflect.Descriptor instead.
 func (*LivenessDelta) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{19}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LivenessDelta) GetCursor() *LivenessCursor {
@@ -2024,7 +2102,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +2114,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[20]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +2127,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *WatchRequest) GetMap() *MapCursor {
@@ -2090,7 +2168,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2102,7 +2180,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[21]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2115,7 +2193,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *WatchResponse) GetMap() *MapDelta {
@@ -2150,7 +2228,7 @@ type BackupAmendment struct {
 
 func (x *BackupAmendment) Reset() {
 	*x = BackupAmendment{}
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2162,7 +2240,7 @@ func (x *BackupAmendment) String() string {
 func (*BackupAmendment) ProtoMessage() {}
 
 func (x *BackupAmendment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[22]
+	mi := &file_internal_cluster_clusterpb_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2175,7 +2253,7 @@ func (x *BackupAmendment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupAmendment.ProtoReflect.Descriptor instead.
 func (*BackupAmendment) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupAmendment) GetKnown() *MapDelta {
@@ -2217,7 +2295,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xb5\x05\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xdc\x05\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2237,7 +2315,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x1asite_return_generation_sum\x18\x0e \x01(\x04R\x17siteReturnGenerationSum\x120\n" +
 	"\x14is_removal_temporary\x18\x0f \x01(\bR\x12isRemovalTemporary\x12,\n" +
 	"\x12is_salvage_pending\x18\x1e \x01(\bR\x10isSalvagePending\x123\n" +
-	"\x16is_initial_key_revoked\x18\x1f \x01(\bR\x13isInitialKeyRevoked\"Z\n" +
+	"\x16is_initial_key_revoked\x18\x1f \x01(\bR\x13isInitialKeyRevoked\x12%\n" +
+	"\x0eactive_version\x18  \x01(\rR\ractiveVersion\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
@@ -2295,7 +2374,10 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\runtil_unix_ms\x18\x02 \x01(\x03R\vuntilUnixMs\x122\n" +
 	"\x15base_topology_version\x18\x03 \x01(\x04R\x13baseTopologyVersion\x12#\n" +
 	"\rchecked_nodes\x18\x04 \x03(\aR\fcheckedNodes\x12&\n" +
-	"\x0fexpired_unix_ms\x18\x05 \x01(\x03R\rexpiredUnixMs\"\xea\r\n" +
+	"\x0fexpired_unix_ms\x18\x05 \x01(\x03R\rexpiredUnixMs\"M\n" +
+	"\fFinalization\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
+	"\rignored_nodes\x18\x02 \x03(\aR\fignoredNodes\"\xb5\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -2331,7 +2413,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\vresume_keys\x18P \x01(\v2\x1c.mobula.cluster.KeySelectionH\x00R\n" +
 	"resumeKeys\x120\n" +
 	"\x13set_salvage_pending\x18Q \x01(\bH\x00R\x11setSalvagePending\x12L\n" +
-	"\x0fset_maintenance\x18> \x01(\v2!.mobula.cluster.MaintenanceChangeH\x00R\x0esetMaintenanceB\v\n" +
+	"\x0fset_maintenance\x18> \x01(\v2!.mobula.cluster.MaintenanceChangeH\x00R\x0esetMaintenance\x12I\n" +
+	"\x10finalize_upgrade\x18? \x01(\v2\x1c.mobula.cluster.FinalizationH\x00R\x0ffinalizeUpgradeB\v\n" +
 	"\toperation\"\xa1\x01\n" +
 	"\aOutcome\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -2400,7 +2483,7 @@ func file_internal_cluster_clusterpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_control_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*Settings)(nil),          // 0: mobula.cluster.Settings
 	(*Group)(nil),             // 1: mobula.cluster.Group
@@ -2412,86 +2495,88 @@ var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
 	(*AccessKeyList)(nil),     // 7: mobula.cluster.AccessKeyList
 	(*TopologyChange)(nil),    // 8: mobula.cluster.TopologyChange
 	(*MaintenanceChange)(nil), // 9: mobula.cluster.MaintenanceChange
-	(*Command)(nil),           // 10: mobula.cluster.Command
-	(*Outcome)(nil),           // 11: mobula.cluster.Outcome
-	(*MapCursor)(nil),         // 12: mobula.cluster.MapCursor
-	(*ProposeRequest)(nil),    // 13: mobula.cluster.ProposeRequest
-	(*ProposeResponse)(nil),   // 14: mobula.cluster.ProposeResponse
-	(*Heartbeat)(nil),         // 15: mobula.cluster.Heartbeat
-	(*HeartbeatResponse)(nil), // 16: mobula.cluster.HeartbeatResponse
-	(*LivenessCursor)(nil),    // 17: mobula.cluster.LivenessCursor
-	(*LivenessEntry)(nil),     // 18: mobula.cluster.LivenessEntry
-	(*LivenessDelta)(nil),     // 19: mobula.cluster.LivenessDelta
-	(*WatchRequest)(nil),      // 20: mobula.cluster.WatchRequest
-	(*WatchResponse)(nil),     // 21: mobula.cluster.WatchResponse
-	(*BackupAmendment)(nil),   // 22: mobula.cluster.BackupAmendment
-	(*Node)(nil),              // 23: mobula.cluster.Node
-	(*User)(nil),              // 24: mobula.cluster.User
-	(*AccessKey)(nil),         // 25: mobula.cluster.AccessKey
-	(*Bucket)(nil),            // 26: mobula.cluster.Bucket
-	(*UserGroup)(nil),         // 27: mobula.cluster.UserGroup
-	(*Grant)(nil),             // 28: mobula.cluster.Grant
-	(*Quota)(nil),             // 29: mobula.cluster.Quota
-	(*OperatorSetting)(nil),   // 30: mobula.cluster.OperatorSetting
-	(*AccessChange)(nil),      // 31: mobula.cluster.AccessChange
-	(*NodeStatus)(nil),        // 32: mobula.cluster.NodeStatus
+	(*Finalization)(nil),      // 10: mobula.cluster.Finalization
+	(*Command)(nil),           // 11: mobula.cluster.Command
+	(*Outcome)(nil),           // 12: mobula.cluster.Outcome
+	(*MapCursor)(nil),         // 13: mobula.cluster.MapCursor
+	(*ProposeRequest)(nil),    // 14: mobula.cluster.ProposeRequest
+	(*ProposeResponse)(nil),   // 15: mobula.cluster.ProposeResponse
+	(*Heartbeat)(nil),         // 16: mobula.cluster.Heartbeat
+	(*HeartbeatResponse)(nil), // 17: mobula.cluster.HeartbeatResponse
+	(*LivenessCursor)(nil),    // 18: mobula.cluster.LivenessCursor
+	(*LivenessEntry)(nil),     // 19: mobula.cluster.LivenessEntry
+	(*LivenessDelta)(nil),     // 20: mobula.cluster.LivenessDelta
+	(*WatchRequest)(nil),      // 21: mobula.cluster.WatchRequest
+	(*WatchResponse)(nil),     // 22: mobula.cluster.WatchResponse
+	(*BackupAmendment)(nil),   // 23: mobula.cluster.BackupAmendment
+	(*Node)(nil),              // 24: mobula.cluster.Node
+	(*User)(nil),              // 25: mobula.cluster.User
+	(*AccessKey)(nil),         // 26: mobula.cluster.AccessKey
+	(*Bucket)(nil),            // 27: mobula.cluster.Bucket
+	(*UserGroup)(nil),         // 28: mobula.cluster.UserGroup
+	(*Grant)(nil),             // 29: mobula.cluster.Grant
+	(*Quota)(nil),             // 30: mobula.cluster.Quota
+	(*OperatorSetting)(nil),   // 31: mobula.cluster.OperatorSetting
+	(*AccessChange)(nil),      // 32: mobula.cluster.AccessChange
+	(*NodeStatus)(nil),        // 33: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
 	1,  // 1: mobula.cluster.Row.group:type_name -> mobula.cluster.Group
-	23, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
-	24, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
-	25, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
-	26, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
-	27, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
-	28, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
-	29, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
-	30, // 9: mobula.cluster.Row.operator_setting:type_name -> mobula.cluster.OperatorSetting
+	24, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
+	25, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
+	26, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
+	27, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
+	28, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
+	29, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
+	30, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
+	31, // 9: mobula.cluster.Row.operator_setting:type_name -> mobula.cluster.OperatorSetting
 	2,  // 10: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	24, // 11: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	25, // 12: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	25, // 13: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
+	25, // 11: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	26, // 12: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	26, // 13: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
 	1,  // 14: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
 	2,  // 15: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	23, // 16: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	23, // 17: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	24, // 16: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	24, // 17: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
 	1,  // 18: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
 	0,  // 19: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	26, // 20: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	27, // 20: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
 	4,  // 21: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
 	4,  // 22: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	26, // 23: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	27, // 23: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
 	5,  // 24: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	25, // 25: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	26, // 25: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
 	7,  // 26: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
-	31, // 27: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
+	32, // 27: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
 	8,  // 28: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	26, // 29: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
-	26, // 30: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	23, // 31: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
-	30, // 32: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
+	27, // 29: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
+	27, // 30: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
+	24, // 31: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
+	31, // 32: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
 	6,  // 33: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
 	9,  // 34: mobula.cluster.Command.set_maintenance:type_name -> mobula.cluster.MaintenanceChange
-	2,  // 35: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	10, // 36: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	12, // 37: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	11, // 38: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 39: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	32, // 40: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	32, // 41: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	17, // 42: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	18, // 43: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	12, // 44: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	17, // 45: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 46: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	19, // 47: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	3,  // 48: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
-	5,  // 49: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	10, // 35: mobula.cluster.Command.finalize_upgrade:type_name -> mobula.cluster.Finalization
+	2,  // 36: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	11, // 37: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	13, // 38: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	12, // 39: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	3,  // 40: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	33, // 41: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	33, // 42: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	18, // 43: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	19, // 44: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	13, // 45: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	18, // 46: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	3,  // 47: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	20, // 48: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	3,  // 49: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
+	5,  // 50: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -2514,7 +2599,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Row_Quota)(nil),
 		(*Row_OperatorSetting)(nil),
 	}
-	file_internal_cluster_clusterpb_control_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_cluster_clusterpb_control_proto_msgTypes[11].OneofWrappers = []any{
 		(*Command_RegisterNode)(nil),
 		(*Command_SetNodeState)(nil),
 		(*Command_SetReplicas)(nil),
@@ -2539,6 +2624,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_ResumeKeys)(nil),
 		(*Command_SetSalvagePending)(nil),
 		(*Command_SetMaintenance)(nil),
+		(*Command_FinalizeUpgrade)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2546,7 +2632,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_control_proto_rawDesc), len(file_internal_cluster_clusterpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

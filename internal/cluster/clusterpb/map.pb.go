@@ -201,8 +201,10 @@ type Node struct {
 	Rack string `protobuf:"bytes,63,opt,name=rack,proto3" json:"rack,omitempty"`
 	// Not 0 while the node is in maintenance. The control group's leader ends that at this time, by its own clock.
 	MaintenanceUntilUnixMs int64 `protobuf:"varint,64,opt,name=maintenance_until_unix_ms,json=maintenanceUntilUnixMs,proto3" json:"maintenance_until_unix_ms,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The newest format version of the binary of the node's last start. Absent before version 4.
+	NewestVersion uint32 `protobuf:"varint,65,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -329,6 +331,13 @@ func (x *Node) GetRack() string {
 func (x *Node) GetMaintenanceUntilUnixMs() int64 {
 	if x != nil {
 		return x.MaintenanceUntilUnixMs
+	}
+	return 0
+}
+
+func (x *Node) GetNewestVersion() uint32 {
+	if x != nil {
+		return x.NewestVersion
 	}
 	return 0
 }
@@ -1026,7 +1035,7 @@ var File_internal_cluster_clusterpb_map_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\n" +
-	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\xdf\x03\n" +
+	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\x86\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1041,7 +1050,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\bcordoned\x18= \x01(\bR\bcordoned\x12&\n" +
 	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\x12\x12\n" +
 	"\x04rack\x18? \x01(\tR\x04rack\x129\n" +
-	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\"\xa4\x06\n" +
+	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\x12%\n" +
+	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\"\xa4\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +

@@ -23,7 +23,7 @@ type segmentHeader struct {
 }
 
 func (h segmentHeader) encode() []byte {
-	data := binary.LittleEndian.AppendUint32([]byte(magic), format.Current)
+	data := binary.LittleEndian.AppendUint32([]byte(magic), format.GetActive())
 	for _, field := range []uint64{h.number, h.salt, h.previousLength} {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}

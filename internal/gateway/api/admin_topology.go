@@ -38,3 +38,11 @@ func (h *handler) checkStop(c *call, selection *api.NodeSelection) (*api.StopChe
 func (h *handler) setMaintenance(c *call, request *api.MaintenanceRequest) (*api.StopCheck, error) {
 	return h.administrator.SetMaintenance(c.Context(), request)
 }
+
+func (h *handler) getUpgradeStatus(c *call) (*api.UpgradeStatus, error) {
+	return h.administrator.GetUpgradeStatus(c.Context())
+}
+
+func (h *handler) finalizeUpgrade(c *call, request *api.FinalizeRequest) (*api.UpgradeStatus, error) {
+	return h.administrator.FinalizeUpgrade(c.Context(), request)
+}

@@ -107,6 +107,8 @@ func (h *handler) listRoutes() []route {
 		{"POST", "admin/nodes/{name}/cordon", accessAdministrator, h.withChange((*topology.Administrator).CordonNode)},
 		{"POST", "admin/nodes/{name}/uncordon", accessAdministrator, h.withChange((*topology.Administrator).UncordonNode)},
 		{"POST", "admin/nodes/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveNode)},
+		{"GET", "admin/upgrade", accessAdministrator, withReply(h.getUpgradeStatus)},
+		{"POST", "admin/upgrade/finalize", accessAdministrator, withBody(maxBodyBytes, h.finalizeUpgrade)},
 		{"POST", "admin/ok-to-stop", accessAdministrator, withBody(maxBodyBytes, h.checkStop)},
 		{"POST", "admin/maintenance", accessAdministrator, withBody(maxBodyBytes, h.setMaintenance)},
 		{"POST", "admin/sites/{name}/remove", accessAdministrator, h.withChange((*topology.Administrator).RemoveSite)},

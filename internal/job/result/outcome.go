@@ -40,7 +40,7 @@ func NewResultBatch(plan *jobpb.Plan, stage uint32, epoch uint64) (*metadatapb.R
 
 // NewOutcome returns the outcome that carries result for task. output has the fields of the task's output, or none.
 func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result, output *metadatapb.NewResult) (_ *jobpb.Outcome, err error) {
-	result.FormatVersion = format.Current
+	result.FormatVersion = format.GetActive()
 	if result.Row = jobplan.GetResultRow(task); task.Group != nil {
 		result.Group = &task.Group.Value
 	}

@@ -20,15 +20,16 @@ const (
 
 // SetMaintenance starts or extends the maintenance of nodes that pass CheckStop, or ends it.
 func (a *Administrator) SetMaintenance(ctx context.Context, request *api.MaintenanceRequest) (*api.StopCheck, error) {
+	selection := api.NodeSelection{Nodes: request.Nodes, Rack: request.Rack}
 	if request.End && request.DurationSeconds == 0 {
-		return a.endMaintenance(ctx, request.NodeSelection)
+		return a.endMaintenance(ctx, selection)
 	}
 	if seconds := request.DurationSeconds; request.End || seconds < 1 || seconds > maxMaintenanceDuration.Seconds() {
 		return nil, rpc.Errorf(rpc.Invalid, "duration_seconds is %g, expected 1 to %g, or else end",
 			seconds, maxMaintenanceDuration.Seconds())
 	}
 	for attempt := 1; ; attempt++ {
-		s, err := a.inspectStop(ctx, request.NodeSelection)
+		s, err := a.inspectStop(ctx, selection)
 		if err != nil {
 			return nil, err
 		}

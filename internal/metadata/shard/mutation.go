@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -20,6 +21,10 @@ func (m *Machine) applyMutation(commandWriter uint64, isWriterRefused bool, enco
 	mutation := new(metadatapb.Mutation)
 	// One copy serves all the strings, and a mutation that waits does not keep its whole entry in memory.
 	err := mutation.UnmarshalVTUnsafe(bytes.Clone(encoded))
+	if err == nil && mutation.Operation == nil && len(mutation.ProtoReflect().GetUnknown()) > 0 {
+		// A replica that knows the operation applies it, so a rejection here would be a divergence.
+		m.err = cmp.Or(m.err, fmt.Errorf("%w: a mutation has an unknown operation", format.ErrUnsupported))
+	}
 	if err == nil {
 		err = m.validateMutation(mutation)
 	}

@@ -5,7 +5,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// FormatVersion is the version of the commands that this binary proposes.
+// FormatVersion is the newest version of commands that this binary applies. It proposes format.GetActive.
 const FormatVersion = format.Current
 
 // ratchetVersion raises the shard's version to that of the command that is being applied. The log orders the

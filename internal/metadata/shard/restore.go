@@ -37,7 +37,7 @@ func PrepareBackup(shardID uint32, batch *pebble.Batch, backup *metadatapb.Backu
 	if m.HasVersion(format.Version4) {
 		outcomes = backup
 	}
-	m.ratchetVersion(FormatVersion)
+	m.ratchetVersion(format.GetActive())
 	// The earlier backups have been replaced since, and their bytes deleted.
 	m.releaseBackups(func(other *metadatapb.Backup) bool { return other.Id != backup.Id })
 	if own := m.getRecovery(true).FindBackup(backup.Id); own != nil {
@@ -50,7 +50,7 @@ func PrepareBackup(shardID uint32, batch *pebble.Batch, backup *metadatapb.Backu
 
 // EncodeRestoreCommand returns the command that does to an old replica what PrepareBackup does to a backup.
 func EncodeRestoreCommand() ([]byte, error) {
-	return (&metadatapb.Command{Version: FormatVersion, UnixMs: time.Now().UnixMilli(), Restored: true}).MarshalVT()
+	return (&metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli(), Restored: true}).MarshalVT()
 }
 
 // restoreState takes a nil backup if no manifest has the outcomes of the staged writes: on an old replica, or before

@@ -44,7 +44,9 @@ var (
 type Config struct {
 	// Directory receives the cluster, and Binary is its executable.
 	Directory, Binary string
-	Seed              uint64
+	// NextBinary is a build with mutation.NextVersionEdits, which UpgradeFault needs.
+	NextBinary string
+	Seed       uint64
 	// Faults names the faults to draw from; the default is all. Each occurs once before any repeats.
 	Faults []string
 	// FaultCount is the number of faults. The default is the length of Faults.
@@ -88,6 +90,9 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 		config.Faults = ListFaults()
 	}
 	for _, name := range config.Faults {
+		if name == UpgradeFault && config.NextBinary != "" {
+			continue
+		}
 		if faults[name] == nil && (eventFaults[name] == nil || config.StartCluster == nil) {
 			return nil, fmt.Errorf("fault is %q, expected one of %q", name, ListFaults())
 		}
@@ -219,7 +224,9 @@ func (r *run) runStep(name string, step func() error) (succeeded bool) {
 
 func (r *run) runFault(name string) error {
 	inject := faults[name]
-	if inject == nil {
+	if name == UpgradeFault {
+		inject = (*run).upgradeCluster
+	} else if inject == nil {
 		inject = eventFaults[name]
 	}
 	if err := inject(r); err != nil {

@@ -99,7 +99,7 @@ func (r *run) killNodesInMaintenance() error {
 	var names []string
 	for _, role := range []string{"storage", "metadata", "storage", "metadata", "storage", "metadata", "scheduler"} {
 		name := r.chooseNode(role).Name
-		request := api.MaintenanceRequest{NodeSelection: api.NodeSelection{Nodes: []string{name}}, DurationSeconds: 3600}
+		request := api.MaintenanceRequest{Nodes: []string{name}, DurationSeconds: 3600}
 		err := r.waitUntil(func(ctx context.Context) error {
 			check, err := r.recorder.Failover.SetMaintenance(ctx, request)
 			if err == nil && len(check.Warnings) == 0 {
