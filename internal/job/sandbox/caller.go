@@ -17,7 +17,8 @@ import (
 const (
 	callerPageBytes = 4 << 10
 	// maxCallBytes bounds the strings and pointers of a call that a resident may take.
-	maxCallBytes = 64 << 10
+	maxCallBytes     = 64 << 10
+	maxCallPageCount = 48
 )
 
 var errUnusualCall = errors.New("the call is too large, or has unusual descriptors")
@@ -27,19 +28,28 @@ type caller struct {
 	pid, directory, memory int
 	pages                  map[uint64][]byte
 	readBytes              int
+	buffer                 *[]byte
 	// opened are closed with the caller.
 	opened []int
 	err    error
 }
 
-func openCaller(pid int) *caller {
-	c := &caller{pid: pid, directory: unix.AT_FDCWD, pages: map[uint64][]byte{}}
+// openCaller allocates from buffer, whose earlier content is lost.
+func openCaller(pid int, buffer *[]byte) *caller {
+	*buffer = (*buffer)[:0]
+	c := &caller{buffer: buffer, pid: pid, directory: unix.AT_FDCWD, pages: map[uint64][]byte{}}
 	c.directory = c.openFile("/proc/"+strconv.Itoa(pid), unix.O_PATH)
 	c.memory = c.openFile("mem", unix.O_RDONLY)
 	return c
 }
 
 func (c *caller) close() { closeAll(c.opened...) }
+
+func (c *caller) allocatePage() []byte {
+	start := len(*c.buffer)
+	*c.buffer = slices.Grow(*c.buffer, callerPageBytes)[:start+callerPageBytes]
+	return (*c.buffer)[start:]
+}
 
 func (c *caller) addDescriptor(descriptor int, err error) int {
 	if c.err = cmp.Or(c.err, err); err != nil {
@@ -55,7 +65,7 @@ func (c *caller) openFile(name string, flags int) int {
 
 // readFields returns a function that looks up a line of a file such as status.
 func (c *caller) readFields(name string) func(field string) string {
-	data := make([]byte, callerPageBytes)
+	data := c.allocatePage()
 	count, err := unix.Read(c.openFile(name, unix.O_RDONLY), data)
 	c.err, data = cmp.Or(c.err, err), data[:max(count, 0)]
 	return func(field string) string {
@@ -68,11 +78,11 @@ func (c *caller) readFields(name string) func(field string) string {
 // readPage returns the memory from address to the end of its page, or zeros after an error.
 func (c *caller) readPage(address uint64) []byte {
 	start := address &^ (callerPageBytes - 1)
-	if c.readBytes > maxCallBytes {
+	if c.readBytes > maxCallBytes || len(c.pages) > maxCallPageCount {
 		c.err = errUnusualCall
 	}
 	if c.pages[start] == nil && c.err == nil {
-		c.pages[start] = make([]byte, callerPageBytes)
+		c.pages[start] = c.allocatePage()
 		_, c.err = unix.Pread(c.memory, c.pages[start], int64(start))
 	}
 	if c.err != nil {

@@ -53,7 +53,10 @@ func BuildDelegationFilter() []bpf.Instruction {
 func (e *Execution) handleSyscall(threadID int, number uint32, arguments [6]uint64) (isHeld bool) {
 	d := &e.delegation
 	if number == unix.SYS_EXECVE {
-		return d.delegate != nil && e.CanContinue() && e.delegateCall(threadID, arguments)
+		if isHeld = d.delegate != nil && e.CanContinue() && e.delegateCall(threadID, arguments); !isHeld {
+			e.unpinThread(threadID)
+		}
+		return isHeld
 	}
 	// A resident would not inherit a limit, and a stopped caller would not react to a signal.
 	isLimit := number == unix.SYS_PRLIMIT64 || number == unix.SYS_SETRLIMIT
@@ -65,7 +68,7 @@ func (e *Execution) handleSyscall(threadID int, number uint32, arguments [6]uint
 
 func (e *Execution) delegateCall(pid int, arguments [6]uint64) (isHeld bool) {
 	d := &e.delegation
-	caller := openCaller(pid)
+	caller := openCaller(pid, &e.callerBuffer)
 	defer caller.close()
 	call := Program{Path: caller.readString(arguments[0])}
 	if !d.delegate.MayDelegate(call.Path) || !caller.runsProgram(e.Environment.BashPath) || !caller.hasDefaultSignals() {

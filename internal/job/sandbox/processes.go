@@ -36,6 +36,7 @@ type Exit struct {
 // Start starts a traced process. It takes the three standard descriptors, and then those of the process substitutions.
 // It follows PrepareProcesses.
 func (e *Execution) Start(stage Stage, program Program, descriptors []int) error {
+	e.unpinRunner()
 	e.startTracing()
 	options := spawnOptions{tracer: e.tracer}
 	if e.readObserver != nil {

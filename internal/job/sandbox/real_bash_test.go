@@ -116,6 +116,19 @@ func TestBatchOnAFullDiskYieldsNoResult(t *testing.T) {
 	})
 }
 
+func TestOnlyShortWorkOfBashIsPinned(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newRealBashSandbox()
+	// The first run of a command is not pinned. The variable hides the path, which would rule out a fork.
+	const command = realBashPrefix + `p=/proc; wc -c >/dev/null; find $p/self/status -exec grep Cpus_allowed: {} +
+		[ ! -s "$MOBULA_INPUT_FILE" ] || { read -t 0.5 <> <(:) || true; while read -r line; do
+		[[ $line != Cpus_allowed:* ]] || echo "$line"; done <$p/$$/status; }`
+	mask, _ := s.runTask(newTask(command, nil))
+	s.warmUpBash(command, nil, "bash", "wc")
+	s.requireOutput(command, mask)
+	s.requireTaskOutput(newTask(command, []byte("long")), mask+mask)
+}
+
 func TestDelegatedGrepDoesNotHideACrash(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newRealBashSandbox()

@@ -42,6 +42,9 @@ type Runner struct {
 	workspace workspace
 	residents []*Resident
 	events    processEvents
+	pinning   pinning
+	// callerBuffer is reused by each caller.
+	callerBuffer []byte
 	// programCPUTime is that of all processes but the runner, as of the last task that ran one.
 	programCPUTime time.Duration
 	// lastCheck is when a watchdog last looked at the sandbox's processes.
@@ -124,9 +127,14 @@ func (r *Runner) setUpJob(root *sandboxpb.Root) error {
 	if err := confineThread(r.setup, r.oomFile >= 0); err != nil {
 		return err
 	}
+	var cores unix.CPUSet
+	_ = unix.SchedGetaffinity(0, &cores) // It stays empty on a machine with more cores than the set holds.
 	listeners, err := installSeccompFilter()
 	if err != nil {
 		return err
+	}
+	if len(listeners) > 0 {
+		r.pinning.allowedCores = cores
 	}
 	defer closeAll(listeners...)
 	return r.replies.send(&sandboxpb.Reply{}, listeners...)
@@ -134,6 +142,7 @@ func (r *Runner) setUpJob(root *sandboxpb.Root) error {
 
 func (r *Runner) serveRequest() error {
 	request := &sandboxpb.Request{}
+	r.unpinRunner()
 	r.waitForRequest()
 	descriptors, err := r.requests.read(request)
 	if err != nil {

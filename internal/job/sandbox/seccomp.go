@@ -16,7 +16,7 @@ import (
 const (
 	x32SyscallBit = 0x40000000
 
-	// ptraceKeyArgument is the index of an argument that ptrace, pidfd_getfd and fcntl ignore.
+	// ptraceKeyArgument is the index of an argument that each call which needs ptraceKey ignores.
 	ptraceKeyArgument = 4
 )
 
@@ -58,23 +58,23 @@ func buildSeccompFilter(hasListener bool) []bpf.Instruction {
 	allow, fail := seccomp.Allow, seccomp.Fail
 	denyUserNamespace := seccomp.ReturnIf(bpf.JumpBitsSet, fail(unix.EPERM), unix.CLONE_NEWUSER)
 
-	requireKey := func(number uint32) []bpf.Instruction {
+	requireKey := func(number uint32, errno unix.Errno) []bpf.Instruction {
 		tests := seccomp.ReturnIfArgument(ptraceKeyArgument, ptraceKey, allow)
-		return seccomp.CheckArgument(number, ptraceKeyArgument, tests, fail(unix.ENOSYS))
+		return seccomp.CheckArgument(number, ptraceKeyArgument, tests, fail(errno))
 	}
 
 	if hasListener {
 		// The reported mask is not the real one, so a program that restores it must not be pinned to its cores.
 		program = slices.Concat(program,
 			seccomp.ReturnIf(bpf.JumpEqual, bpf.RetConstant{Val: unix.SECCOMP_RET_USER_NOTIF}, unix.SYS_SCHED_GETAFFINITY),
-			seccomp.ReturnIf(bpf.JumpEqual, fail(0), unix.SYS_SCHED_SETAFFINITY))
+			requireKey(unix.SYS_SCHED_SETAFFINITY, 0))
 	}
 
 	return slices.Concat(program,
 		seccomp.ReturnIf(bpf.JumpBitsSet, fail(unix.ENOSYS), x32SyscallBit),
 		seccomp.CheckArgument(unix.SYS_CLONE, 0, denyUserNamespace, allow),
 		seccomp.CheckArgument(unix.SYS_UNSHARE, 0, denyUserNamespace, allow),
-		requireKey(unix.SYS_PTRACE), requireKey(unix.SYS_PIDFD_GETFD),
+		requireKey(unix.SYS_PTRACE, unix.ENOSYS), requireKey(unix.SYS_PIDFD_GETFD, unix.ENOSYS),
 		// A process may change the resource limits of any other of its user, the runner included.
 		seccomp.CheckArgument(unix.SYS_PRLIMIT64, 0, seccomp.ReturnIf(bpf.JumpEqual, allow, 0), fail(unix.EPERM)),
 		seccomp.CheckArgument(unix.SYS_IOPRIO_SET, 2, seccomp.ReturnIf(bpf.JumpLessThan, fail(unix.EPERM), ioPriorityIdle), allow),

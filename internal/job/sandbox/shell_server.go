@@ -16,6 +16,9 @@ import (
 func (e *Execution) StartFromServer(
 	server *Resident, stage Stage, descriptors []int, startupData []byte, delegate Delegate,
 ) (isStarted bool, err error) {
+	if delegate != nil {
+		e.pinToCurrentCore()
+	}
 	pipe, err := newPipe()
 	if err != nil {
 		return false, err

@@ -2,6 +2,8 @@ package trace
 
 import (
 	"fmt"
+	"iter"
+	"maps"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +24,9 @@ func (t *Tracer) SetPaused(isPaused bool) {
 		}
 	}
 }
+
+// ListThreads returns the IDs of all traced threads.
+func (t *Tracer) ListThreads() iter.Seq[int] { return maps.Keys(t.threads) }
 
 func (t *thread) interrupt() {
 	t.isInterrupted = true
