@@ -117,7 +117,7 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 			}
 		}
 		if withJobs {
-			requireCount(count, 1, fmt.Sprintf("ended jobs with %d reducers", shape[len(shape)-1].ReducerCount))
+			requireCount(count, 1, fmt.Sprintf("ended %s jobs with %d reducers", shape[0].Type, shape[len(shape)-1].ReducerCount))
 		}
 	}
 	for subject, isMatch := range map[string]func(*Job) bool{

@@ -36,11 +36,12 @@ for line in 0 1 2 3 4 5; do printf 'p%d\t%s %s %s %d\n' $((RANDOM % 32)) "$MOBUL
 	missingKey = dataPrefix + "missing"
 )
 
-// jobShapes are the phases of the jobs: a map, a map with a reduce, and a shuffle.
+// jobShapes are the phases of the jobs: a map, a map with a reduce, a shuffle, and a worker.
 var jobShapes = [][]api.Phase{
 	{{Type: api.Map, Command: mapCommand}},
 	{{Type: api.Map, Command: mapCommand}, {Type: api.Reduce, Command: reduceCommand, ReducerCount: 1}},
 	{{Type: api.Map, Command: mapCommand}, {Type: api.Reduce, Command: reduceCommand, ReducerCount: 3}},
+	{mapWorkerPhase},
 }
 
 // CountMapLines returns the number of lines that the map attempt with nonce prints.

@@ -50,9 +50,11 @@ var (
 		inputs inputSet
 		phases []api.Phase
 	}{
+		{largeInputs, []api.Phase{echoWorkerPhase}},
 		{tinyInputs, []api.Phase{echoPhase}},
 		{fileInputs, []api.Phase{{Type: api.Map, Command: echoFileCommand}}},
 		{largeInputs, []api.Phase{echoPhase}},
+		{fileInputs, []api.Phase{echoFileWorkerPhase}},
 		{tinyInputs, []api.Phase{echoPhase, {Type: api.Reduce, Command: reduceCommand, ReducerCount: 8}}},
 		{largeInputs, []api.Phase{echoPhase, {Type: api.Reduce, Command: reduceCommand, ReducerCount: 3}}},
 		{tinyInputs, []api.Phase{echoPhase, {Type: api.Reduce, Command: reduceCommand, ReducerCount: 1}}},

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
@@ -83,6 +84,9 @@ func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult,
 	var box *sandbox.Sandbox
 	var err error
 	if key.worker != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = a.newWorkerContext(ctx, j, key.worker)
+		defer cancel()
 		box = a.sandboxes.takeWorker(j, key)
 	} else {
 		box, err = a.acquireSandbox(ctx, j, key)

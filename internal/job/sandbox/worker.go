@@ -32,9 +32,6 @@ type workerServer struct {
 	process *workerProcess
 }
 
-// IsWorker reports whether the command serves many tasks. It must run in traced processes, and cannot run again.
-func (e *Execution) IsWorker() bool { return e.worker != nil }
-
 // serveWorkers returns only with an error, which is io.EOF when the node has closed the sandbox.
 func (r *Runner) serveWorkers(first *sandboxpb.Request) error {
 	s := &workerServer{Runner: r, lastTaskID: rand.Uint64N(1e14) + 1e14} //nolint:gosec // IDs are no secret.
@@ -75,7 +72,8 @@ func (s *workerServer) runWorker() error {
 	if err != nil {
 		return err
 	}
-	e := newExecution(s.Runner, &sandboxpb.Request{ObservedPaths: task.listObservedPaths()})
+	// Without an input and without streams, the command takes no fast path.
+	e := newExecution(s.Runner, &sandboxpb.Request{ObservedPaths: task.listObservedPaths(), DeclinesStreams: true})
 	w, err := newWorkerProcess(s, e, task)
 	if err != nil {
 		return err

@@ -54,9 +54,9 @@ func simulateTask(
 		for _, name := range slices.Sorted(maps.Keys(row.Files)) {
 			output = fmt.Appendf(output, "%s %s %s /input/%s %x\n", variables["name"], variables["copy"], nonce, name, md5.Sum(row.Files[name]))
 		}
-	} else if strings.Contains(command, "getline nonce") {
+	} else if isEchoCommand(command) {
 		output, duration = fmt.Appendf(nil, "%036x\t%s %s", rand.Uint64(), inputURL, input), duration/10
-		if strings.Contains(command, "MOBULA_OUTPUT_DIR") {
+		if strings.Contains(command, "MOBULA_OUTPUT_DIR") || strings.Contains(command, "output_directory") {
 			files = map[string][]byte{path.Base(name): output}
 		}
 	} else if strings.Contains(command, "MOBULA_OUTPUT_DIR") {
@@ -70,4 +70,8 @@ func simulateTask(
 		_, err = stdout.Write(output)
 	}
 	return files, err
+}
+
+func isEchoCommand(command string) bool {
+	return strings.Contains(command, "getline nonce") || strings.Contains(command, history.EchoExpression)
 }
