@@ -49,7 +49,7 @@ type execution struct {
 	variables interpreter.Variables
 	// hasSequencedStages is set once a process has had to end before a later stage of its pipeline could start.
 	isInterpreted, hasSequencedStages bool
-	// openFiles and memoryFiles are those of the interpreter's redirections.
+	// openFiles and memoryFiles are those of the command's redirections.
 	openFiles   []int
 	memoryFiles []memoryFile
 }
@@ -90,17 +90,28 @@ func (g *Engine) Run(task *sandbox.Execution) (result Result, isDeclined bool, e
 		return Result{}, true, nil
 	}
 	standard := e.openStandardChannels()
+	if !task.IsInit() {
+		e.variables.CreateFile = e.openMemoryFile
+	}
+	defer e.closeFiles()
 	pipeline := interpreter.ExpandPipeline(plan.command, e.variables, standard)
 	stages := g.planner.planStages(pipeline, task.Input.Path)
 	if task.IsInit() {
 		clear(plan.executables) // Init changes the working directory's files.
 	}
 	mayInterpret := bashPath != "" && task.AllowsRerun() && plan.interpretation.isDue()
-	switch stream := e.planStream(stages); {
+	interprets := mayInterpret && (stages == nil || slices.ContainsFunc(pipeline, e.runsScript)) && task.IsKnownProgram(bashPath)
+	stream := e.planStream(stages)
+	if stages == nil || interprets && stream == nil {
+		e.memoryFiles = nil
+	} else if (stream != nil || !task.AllowsRerun()) && !e.tryMoveFilesToDisk() {
+		stream, stages, interprets = nil, nil, false // Bash reports why a file cannot be created.
+	}
+	switch {
 	case stream != nil:
 		err = e.runStream(stream, stages)
 		result.Exits = g.exits
-	case mayInterpret && (stages == nil || slices.ContainsFunc(pipeline, e.runsScript)) && task.IsKnownProgram(bashPath):
+	case interprets:
 		result.IsInterpreted, err = true, e.interpretCommand(standard)
 	case stages != nil:
 		err = e.runStages(stages, false)

@@ -60,7 +60,6 @@ func (e *execution) interpretCommand(standard interpreter.Channels) error {
 		e.RequireRerun()
 		plan.interpretation.backOff()
 	}
-	e.closeFiles()
 	return host.err
 }
 

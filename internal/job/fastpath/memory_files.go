@@ -1,6 +1,6 @@
 package fastpath
 
-// Creating, reading and deleting a named file costs more than a short task's own work. So a file that an interpreted
+// Creating, reading and deleting a named file costs more than a short task's own work. So a file that a
 // command redirects to stays in memory, until a process or another file operation could observe the directory.
 
 import (
@@ -74,14 +74,17 @@ func (e *execution) closeMemoryFile(channel *interpreter.Channel) {
 	}
 }
 
-// moveFilesToDisk gives each open one a descriptor at its end. If it cannot, the execution is void.
-func (e *execution) moveFilesToDisk() {
+// moveFilesToDisk voids the execution if it fails.
+func (e *execution) moveFilesToDisk() { e.requireRerunIf(!e.tryMoveFilesToDisk()) }
+
+// tryMoveFilesToDisk gives each open one a descriptor at its end, and reports whether it could create them all.
+func (e *execution) tryMoveFilesToDisk() bool {
 	files := e.memoryFiles
 	e.memoryFiles = nil
 	for _, file := range files {
 		descriptor, err := e.OpenTaskFile(file.path, file.flags)
-		if e.requireRerunIf(err != nil); err != nil {
-			return
+		if err != nil {
+			return false
 		}
 		file.channel.Descriptor = descriptor
 		if e.writeFile(file.channel, file.channel.Data); file.isOpen {
@@ -91,9 +94,10 @@ func (e *execution) moveFilesToDisk() {
 		}
 		file.channel.Data = nil
 	}
+	return true
 }
 
-// closeFiles follows the interpretation.
+// closeFiles follows the command.
 func (e *execution) closeFiles() {
 	for _, descriptor := range e.openFiles {
 		unix.Close(descriptor)

@@ -10,7 +10,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 )
 
-// Each command runs on the fast paths, and in bash on an input on disk.
+// Each command runs on the fast paths, on those of an input on disk, and in bash.
 func TestNamedFilesEqualThoseOfBash(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{DisableCgroups: true})
@@ -31,23 +31,27 @@ func TestNamedFilesEqualThoseOfBash(t *testing.T) {
 		`echo 1 >$O/a; echo 2 >$O/a/b`, `echo 1 >$O/..`, `echo 1 >$O/` + strings.Repeat("n", 256), `echo 1 >$O/a; exit 3`,
 		`for ((n = 0; n < 80; n++)); do echo $n >$O/$n; done`,
 		`for n in 1 2 3 4 5 6 7 8; do zcat -f "$MOBULA_INPUT_FILE"; done >$O/large`,
-		`zcat -f | awk '{print NR}' >$O/a`,
+		`zcat -f | awk '{print NR}' >$O/a`, `zcat 2>$O/log | grep -c A >$O/a`, `zcat | grep -c A >$O/a >$O/b`,
+		`zcat >$O/a | wc -c`, `zcat | grep X >>$O/a`, `zcat | head -n 1 &>$O/a`, `zcat | missing >$O/a`, `zcat >$O/a/b`,
+		`bash -c 'zcat; echo end' >$O/a`,
 		`basename ""; basename /; basename //; basename a//; basename a/b.c .c; basename .c .c; basename / /; basename a ""`,
 		`basename -a a/b c/d; basename a/. ; basename ..; basename a b c || echo refused; zcat -f | basename a/b`,
 	} {
 		command = strings.ReplaceAll(command, "$O", "$MOBULA_OUTPUT_DIR")
 		s := f.newSandbox(Spec{keepsPriority: true})
-		for index := range 5 {
+		for index := range 4 {
 			name, input := fmt.Sprintf("in %d.gz", index), compressBytes(generateReads(uint64(index), 200*index))
-			var stdouts [2]strings.Builder
-			task := Task{Command: command, InputURL: "s3://runs/" + name}
-			task.Input = &File{Name: name, Data: input}
-			actual, actualFailure := s.collectFilesAndStdout(task, &stdouts[0])
-			task.Input = &File{Name: name, Path: s.writeBlob(input)}
-			expected, expectedFailure := s.collectFilesAndStdout(task, &stdouts[1])
-			require.Equal(t, expectedFailure, actualFailure, command)
-			if require.Equal(t, expected, actual, command); expectedFailure == nil {
-				require.Equal(t, stdouts[1].String(), stdouts[0].String(), command)
+			var expectedStdout strings.Builder
+			task := Task{Command: "trap : EXIT; " + command, InputURL: "s3://runs/" + name, Input: &File{Name: name, Data: input}}
+			expected, expectedFailure := s.collectFilesAndStdout(task, &expectedStdout)
+			for _, file := range []File{{Name: name, Data: input}, {Name: name, Path: s.writeBlob(input)}} {
+				var stdout strings.Builder
+				task.Command, task.Input = command, &file
+				actual, failure := s.collectFilesAndStdout(task, &stdout)
+				require.Equal(t, expectedFailure, failure, command)
+				if require.Equal(t, expected, actual, command); failure == nil {
+					require.Equal(t, expectedStdout.String(), stdout.String(), command)
+				}
 			}
 		}
 		s.Close()

@@ -29,13 +29,15 @@ func (p *patternItem) invert() {
 // bracketPattern matches a bracket expression of plain characters and ranges.
 var bracketPattern = regexp.MustCompile(`^\[([!^]?)((?:[[:alnum:]]-[[:alnum:]]|[\w.,@#+>])+)\]`)
 
+var singleEscapeRemover = strings.NewReplacer(`$'\t'`, "", `$'\n'`, "", `$'\r'`, "")
+
 // compileOperandPattern compiles the pattern within ${...}, where single quotes depend on the context unless they hold one escape.
 func (i *interpreter) compileOperandPattern(word *syntax.Word) []patternItem {
 	if !i.require(word != nil) {
 		return nil
 	}
 	source := i.getSource(word)
-	i.require(!strings.ContainsAny(strings.NewReplacer(`$'\t'`, "", `$'\n'`, "", `$'\r'`, "").Replace(source), "\\'(`"))
+	i.require(!strings.ContainsAny(singleEscapeRemover.Replace(source), "\\'(`"))
 	return i.compilePattern(word)
 }
 

@@ -32,7 +32,7 @@ type Stage struct {
 }
 
 // ExpandPipeline returns the stages to execute directly, or nil unless the command is one pipeline of programs whose words and
-// redirections need no other program and no file but the input.
+// redirections need no other program and no file but the input and those of variables.CreateFile.
 func ExpandPipeline(command *shell.Command, variables Variables, standard Channels) []Stage {
 	pipeline := command.GetPipeline()
 	if pipeline == nil {
@@ -153,6 +153,8 @@ func (i *interpreter) openRedirect(redirect *syntax.Redirect) *Channel {
 		if channel, ok := i.host.OpenFile(paths[0], flags); ok {
 			return channel
 		}
+	case i.task.CreateFile != nil:
+		return i.task.CreateFile(paths[0], flags)
 	}
 	return nil
 }

@@ -11,6 +11,8 @@ import (
 
 // Variables holds a task's environment.
 type Variables struct {
+	// CreateFile, unless nil, gives ExpandPipeline the channel of a redirection, or nil. It must have no effect yet.
+	CreateFile func(path string, flags int) *Channel
 	// These differ between tasks. An empty one is unset, except for Input.
 	InputFile, Input, InputDirectory string
 	// IsRow leaves $MOBULA_INPUT_FILE unset. InputFile is then a path that only Assignments give.
