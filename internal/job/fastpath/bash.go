@@ -117,7 +117,7 @@ func (g *Engine) createServer(task *sandbox.Execution, emptyInputs []string) *sa
 	bash := sandbox.Program{
 		Path: environment.BashPath, Arguments: arguments, Environment: append(environment.AppendVariables(emptyInputs), nil),
 	}
-	server, _ := persistent.CreateShellServer(g.runner, bash, func() {}) // Without one, each task starts its own bash.
+	server, _ := persistent.CreateShellServer(g.runner, bash, current.bash.forking.backOff) // An error means nil.
 	return server
 }
 

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"slices"
+	"time"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -53,7 +54,7 @@ func BuildDelegationFilter() []bpf.Instruction {
 func (e *Execution) handleSyscall(threadID int, number uint32, arguments [6]uint64) (isHeld bool) {
 	d := &e.delegation
 	if number == unix.SYS_EXECVE {
-		if isHeld = d.delegate != nil && e.CanContinue() && e.delegateCall(threadID, arguments); !isHeld {
+		if isHeld = e.allowsDelegation() && e.delegateCall(threadID, arguments); !isHeld {
 			e.unpinThread(threadID)
 		}
 		return isHeld
@@ -64,6 +65,21 @@ func (e *Execution) handleSyscall(threadID int, number uint32, arguments [6]uint
 		e.abortForRerun()
 	}
 	return false
+}
+
+// allowsDelegation is false once the node has got any stdout, which a rerun would repeat.
+func (e *Execution) allowsDelegation() bool {
+	return e.delegation.delegate != nil && e.stdoutPipe[0] >= 0 && e.CanContinue()
+}
+
+// endDelegationIfDue lets a long task go on as if it had never delegated: each finished call had a real one's effect.
+func (e *Execution) endDelegationIfDue() {
+	if e.tracer == nil || e.tracer.SyscallHook == nil {
+		return
+	}
+	if len(e.delegation.calls) == 0 && e.CanContinue() && time.Since(e.watchdog.start) > maxOutputDelay {
+		e.delegation, e.isProvisional = delegation{}, e.isBatched
+	}
 }
 
 func (e *Execution) delegateCall(pid int, arguments [6]uint64) (isHeld bool) {

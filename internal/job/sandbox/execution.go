@@ -256,6 +256,7 @@ func (e *Execution) abortForRerun() {
 
 func (e *Execution) enforceLimits() (err error) {
 	e.unpinTask()
+	e.endDelegationIfDue()
 	failure, err := e.watchdog.check()
 	e.setThrottled(e.watchdog.cpuDebt > cpuBurst && len(e.processes)+len(e.streams) > 0)
 	if failure == nil && e.hasNewProcesses {

@@ -129,6 +129,15 @@ func TestOnlyShortWorkOfBashIsPinned(t *testing.T) {
 	s.requireTaskOutput(newTask(command, []byte("long")), mask+mask)
 }
 
+func TestVoidDelegationRepeatsNoOutput(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newRealBashSandbox()
+	// The node has taken over stdout when awk starts, whose status would void a delegated call.
+	const command = realBashPrefix + `read -r size; printf "%${size}s" ''; awk '{exit 3}' || echo tested`
+	s.warmUpBash(command, []byte("0\n"), "bash", "awk")
+	s.requireTaskOutput(newTask(command, []byte("300000\nx\n")), strings.Repeat(" ", 300000)+"tested\n")
+}
+
 func TestDelegatedGrepDoesNotHideACrash(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newRealBashSandbox()
