@@ -25,7 +25,7 @@ type Delegate interface {
 
 // delegation is the state of an execution that has begun with StartFromServer.
 type delegation struct {
-	// delegate is nil once the task has sent a signal or changed a resource limit.
+	// delegate is nil once the task has sent a signal, changed a resource limit or measured CPU time.
 	delegate Delegate
 	calls    []delegatedCall
 	isUsed   bool
@@ -45,8 +45,8 @@ func BuildDelegationFilter() []bpf.Instruction {
 	return slices.Concat(
 		[]bpf.Instruction{bpf.LoadAbsolute{Off: seccomp.NumberOffset, Size: 4}},
 		seccomp.CheckArgument(unix.SYS_PRLIMIT64, 2, seccomp.ReturnIfArgument(2, 0, seccomp.Allow), stop),
-		seccomp.ReturnIf(bpf.JumpEqual, stop, unix.SYS_EXECVE, unix.SYS_SETRLIMIT, unix.SYS_KILL, unix.SYS_TKILL,
-			unix.SYS_TGKILL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_RT_TGSIGQUEUEINFO, unix.SYS_PIDFD_SEND_SIGNAL),
+		seccomp.ReturnIf(bpf.JumpEqual, stop, unix.SYS_EXECVE, unix.SYS_SETRLIMIT, unix.SYS_GETRUSAGE, unix.SYS_KILL,
+			unix.SYS_TKILL, unix.SYS_TGKILL, unix.SYS_RT_SIGQUEUEINFO, unix.SYS_RT_TGSIGQUEUEINFO, unix.SYS_PIDFD_SEND_SIGNAL),
 		[]bpf.Instruction{seccomp.Allow})
 }
 
@@ -59,9 +59,9 @@ func (e *Execution) handleSyscall(threadID int, number uint32, arguments [6]uint
 		}
 		return isHeld
 	}
-	// A resident would not inherit a limit, and a stopped caller would not react to a signal.
-	isLimit := number == unix.SYS_PRLIMIT64 || number == unix.SYS_SETRLIMIT
-	if d.delegate = nil; len(d.calls) > 0 && !isLimit {
+	// A resident would not inherit a limit or count for bash's time, and a stopped caller would not react to a signal.
+	isSignal := !slices.Contains([]uint32{unix.SYS_PRLIMIT64, unix.SYS_SETRLIMIT, unix.SYS_GETRUSAGE}, number)
+	if d.delegate = nil; len(d.calls) > 0 && isSignal {
 		e.abortForRerun()
 	}
 	return false
