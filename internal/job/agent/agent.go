@@ -239,6 +239,14 @@ func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) (next *attempt
 	t.cancel()
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	a.recordOutcome(t, outcome)
+	next = a.admitAttempt()
+	a.startAttempts()
+	return next
+}
+
+// recordOutcome ends an admitted attempt. The caller holds the mutex.
+func (a *Agent) recordOutcome(t *attempt, outcome *jobpb.Outcome) {
 	j := t.job
 	a.releaseAttempt(t)
 	j.releasedCount--
@@ -253,9 +261,6 @@ func (a *Agent) finishAttempt(t *attempt, outcome *jobpb.Outcome) (next *attempt
 	case !outcome.IsRetained:
 		delete(j.detached, t.detachedKey)
 	}
-	next = a.admitAttempt()
-	a.startAttempts()
-	return next
 }
 
 // runExpiry releases what is idle, and the jobs whose end message was lost.

@@ -10,7 +10,8 @@ import (
 )
 
 // An admitted attempt of a job of very short tasks runs the commands of the next queued attempts too, in one request to its sandbox.
-// Those followers then return to the head of the queue with their results, and are admitted like any other. See journal/task-batches.md.
+// It finishes those followers whose results are short. The others return to the head of the queue with their results, and
+// are admitted like any other. See journal/task-batches.md.
 
 const (
 	// A batch holds as many tasks as are expected to take batchDuration, and at most maxBatchSize.
@@ -61,12 +62,20 @@ func (a *Agent) runBatch(leader *attempt) {
 	if len(leader.followers) == 0 {
 		return
 	}
-	j, members := leader.job, slices.Concat([]*attempt{leader}, leader.followers)
+	members := slices.Concat([]*attempt{leader}, leader.followers)
 	results, isDeclined, duration := a.computeBatch(members)
 	// Each member's duration includes its share of the batch's.
 	share := duration / time.Duration(max(1, len(results)))
+	a.finishShortResults(a.distributeResults(leader, members, results, share, isDeclined))
+}
+
+// distributeResults returns the followers for finishShortResults, and queues the others again.
+func (a *Agent) distributeResults(
+	leader *attempt, members []*attempt, results []sandbox.BatchResult, share time.Duration, isDeclined bool,
+) []*attempt {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	j := leader.job
 	for index := range results {
 		members[index].batchResult, members[index].setupDuration = &results[index], -share
 	}
@@ -75,8 +84,10 @@ func (a *Agent) runBatch(leader *attempt) {
 	}
 	// A follower may have been revoked, or its session closed.
 	followers := slices.DeleteFunc(leader.followers, func(t *attempt) bool { return j.attempts[t.id] != t })
+	admitted, followers := a.admitShortResults(followers)
 	j.queue, leader.followers, leader.startedAt = slices.Insert(j.queue, 0, followers...), nil, time.Now()
 	a.startAttempts()
+	return admitted
 }
 
 func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult, isDeclined bool, duration time.Duration) {
