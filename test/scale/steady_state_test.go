@@ -43,8 +43,9 @@ type steadyReplica struct {
 	second          int
 }
 
-// BenchmarkSteadyState applies a shard's share of 15,000 PUTs a second to the loaded database, as fast as it can. A fifth
-// overwrite a loaded key. It reports the cost of a PUT with its deletion, garbage collection and compactions, over time.
+// BenchmarkSteadyState applies a shard's share of 15,000 PUTs a second to the loaded database, as fast as it can. A
+// fifth overwrite a loaded key. It reports the cost of a PUT with its deletion, garbage collection and compactions,
+// over time.
 func BenchmarkSteadyState(b *testing.B) {
 	for b.Loop() {
 		r := openSteadyReplica(b)
@@ -126,7 +127,8 @@ func (r *steadyReplica) applyWrite(number int) {
 	put := &metadatapb.Mutation_PutObject{PutObject: &metadatapb.PutObject{Object: object}}
 	r.applyMutation(&metadatapb.Mutation{Bucket: bucket, Operation: put})
 	if old := number - keyLifetimeS*writeRate; old > writeRate && old%5 != 0 && r.random.IntN(10) > 0 {
-		deletion := &metadatapb.Mutation_DeleteObject{DeleteObject: &metadatapb.DeleteObject{Key: formatKey(loadedCount + old)}}
+		request := &metadatapb.DeleteObject{Key: formatKey(loadedCount + old)}
+		deletion := &metadatapb.Mutation_DeleteObject{DeleteObject: request}
 		r.applyMutation(&metadatapb.Mutation{Bucket: makeBucket(old / 10 % loaderCount), Operation: deletion})
 	}
 }
@@ -146,7 +148,8 @@ func (r *steadyReplica) commitBatch() {
 
 func (r *steadyReplica) runSecond() {
 	r.second++
-	r.applyCommand(&metadatapb.Command{Clock: &metadatapb.ClockReading{TimeMs: int64(r.second) * 1000, UnixS: r.getUnixS()}})
+	clock := &metadatapb.ClockReading{TimeMs: int64(r.second) * 1000, UnixS: r.getUnixS()}
+	r.applyCommand(&metadatapb.Command{Clock: clock})
 	for offset := range writeRate {
 		if r.applyWrite(r.second*writeRate + offset); (offset+1)%(writeRate/batchesPerSecond) == 0 {
 			r.commitBatch()

@@ -131,7 +131,8 @@ func (m *Machine) mayStageAttempt(mutation *metadatapb.Mutation) bool {
 		}
 	}
 	if len(m.holds) > 0 { // A held write is in no queue.
-		earlier = slices.DeleteFunc(slices.Clone(m.pending.writes), func(write *pendingWrite) bool { return write.key != key })
+		earlier = slices.Clone(m.pending.writes)
+		earlier = slices.DeleteFunc(earlier, func(write *pendingWrite) bool { return write.key != key })
 	}
 	return !slices.ContainsFunc(earlier, func(write *pendingWrite) bool {
 		return hasSameInvocation(write) || hasSameFingerprint(write.Mutation, mutation)

@@ -1,9 +1,9 @@
 package shard
 
-// A fence is stored under the number of the current period of shard time, and one range deletion ends all fences of a period.
-// So it costs one row, which compactions soon leave alone. A lookup asks the key filter first, and then tries each period, newest first.
-// Format versions 1 to 3 store a fence under its own key in tableFence, with a second row in tableFenceExpiry.
-// Other files name a fence by that key. See journal/fence-periods.md.
+// A fence is stored under the number of the current period of shard time, and one range deletion ends all fences of a
+// period. So it costs one row, which compactions soon leave alone. A lookup asks the key filter first, and then tries
+// each period, newest first. Format versions 1 to 3 store a fence under its own key in tableFence, with a second row
+// in tableFenceExpiry. Other files name a fence by that key. See journal/fence-periods.md.
 
 import (
 	"encoding/binary"
@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// fencePeriodMs is part of the format. A fence lasts up to that much longer than FenceLifetime, so three periods have fences.
+	// fencePeriodMs is part of the format. A fence lasts up to that much longer than FenceLifetime, so three periods
+	// have fences.
 	fencePeriodMs = int64(FenceLifetime / 2 / time.Millisecond)
 	// maxExpiredFencesPerCommand bounds the deletions in tableFence.
 	maxExpiredFencesPerCommand = 512
@@ -69,7 +70,8 @@ func (r *rowReader) scanFences(header *metadatapb.Header, prefix []byte) map[str
 	return fences
 }
 
-// replaceFence stores fence in place of previous, which may be nil. A row of an earlier period is hidden until it expires.
+// replaceFence stores fence in place of previous, which may be nil. A row of an earlier period is hidden until it
+// expires.
 func (m *Machine) replaceFence(key []byte, previous, fence *metadatapb.Fence) {
 	if !m.HasVersion(format.Version4) {
 		m.replaceFenceOfVersion3(key, previous, fence)
@@ -131,7 +133,8 @@ func (m *Machine) expireFencesOfVersion3(cutoffMs int64) {
 		return
 	}
 	expiredCount := 0
-	stopKey := m.scanRange(makeKey(tableFenceExpiry, uint64(m.oldestFenceMs), ""), []byte{tableFenceExpiry + 1}, func(key, signedUnixS []byte) bool {
+	lower := makeKey(tableFenceExpiry, uint64(m.oldestFenceMs), "")
+	stopKey := m.scanRange(lower, []byte{tableFenceExpiry + 1}, func(key, signedUnixS []byte) bool {
 		if int64(parseNumber(key)) >= cutoffMs || expiredCount == maxExpiredFencesPerCommand {
 			return false
 		}

@@ -1,9 +1,9 @@
 package shard
 
-// An unlinked copy is appended to the garbage log, whose rows are chunks of many copies. The collector reads it from its
-// start, so a copy costs no row of its own and no scan passes a tombstone. An acknowledgement advances the start. The copies
-// that it passes over, such as those of a node that is down, move to tableGarbage, which is ordered by node.
-// Format versions 1 to 3 have only that table. See journal/garbage-log.md.
+// An unlinked copy is appended to the garbage log, whose rows are chunks of many copies. The collector reads it from
+// its start, so a copy costs no row of its own and no scan passes a tombstone. An acknowledgement advances the start.
+// The copies that it passes over, such as those of a node that is down, move to tableGarbage, which is ordered by
+// node. Format versions 1 to 3 have only that table. See journal/garbage-log.md.
 
 import (
 	"encoding/binary"

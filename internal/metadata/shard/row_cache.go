@@ -1,7 +1,7 @@
 package shard
 
-// An overwrite or a deletion reads its key's row twice: in the search for an earlier attempt, and when it executes, which
-// for a staged write is some entries later. A small cache answers the second read. It changes no outcome.
+// An overwrite or a deletion reads its key's row twice: in the search for an earlier attempt, and when it executes,
+// which for a staged write is some entries later. A small cache answers the second read. It changes no outcome.
 
 import (
 	"bytes"
