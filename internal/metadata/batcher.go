@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -29,6 +30,8 @@ type batcher[Item, Response any] struct {
 	ctx context.Context
 	// prepare builds a batch's request. done runs once after send, on another goroutine.
 	prepare func(ctx context.Context, items []Item, recordFailure func(error), done func(Response, error)) (send func())
+	// maxInFlightCount, unless zero, replaces maxBatchesInFlight.
+	maxInFlightCount int
 	// pacer, if set, is shared by the batchers of all shards.
 	pacer *pacer
 
@@ -53,6 +56,10 @@ type batch[Item, Response any] struct {
 	err      error
 }
 
+func (b *batcher[Item, Response]) hasFreeSlot() bool {
+	return b.inFlightCount < cmp.Or(b.maxInFlightCount, maxBatchesInFlight)
+}
+
 // submitItem returns the response to the batch that carried item, and item's position in it.
 func (b *batcher[Item, Response]) submitItem(ctx context.Context, item Item, size int) (response Response, position int, err error) {
 	current, position, err := b.enqueueItem(item, size)
@@ -73,7 +80,7 @@ func (b *batcher[Item, Response]) enqueueItem(item Item, size int) (current *bat
 		}
 		b.queue = append(b.queue, &batch[Item, Response]{done: make(chan struct{})})
 		switch {
-		case b.awaitsTick || b.inFlightCount == maxBatchesInFlight:
+		case b.awaitsTick || !b.hasFreeSlot():
 		case isPaced:
 			b.awaitsTick = true
 			b.pacer.schedule(false, func() []func() { return b.prepareBatches(true) })
@@ -122,7 +129,7 @@ func (b *batcher[Item, Response]) prepareBatches(isTick bool) (sends []func()) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.awaitsTick = b.awaitsTick && !isTick
-	for len(b.queue) > 0 && b.inFlightCount < maxBatchesInFlight && !b.awaitsTick {
+	for len(b.queue) > 0 && b.hasFreeSlot() && !b.awaitsTick {
 		current := b.queue[0]
 		b.queue[0], b.queue = nil, b.queue[1:]
 		if current.callerCount == 0 {

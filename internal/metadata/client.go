@@ -37,6 +37,9 @@ const (
 	backgroundTimeout = 10 * time.Second
 	// MaxMutationSize bounds one encoded mutation, such as a job record or a completion with its parts.
 	MaxMutationSize = 16 << 20
+	// A job sends several mutations to every shard. Behind maxJobBatchesInFlight commands, those of all jobs wait and
+	// then share one, so a burst of jobs costs few more commands than one. See journal/submission-bursts.md.
+	maxJobBatchesInFlight = 2
 )
 
 // Client is one writer incarnation. It batches concurrent requests by shard, and resends through
@@ -61,12 +64,14 @@ type Client struct {
 }
 
 type shardClient struct {
-	writer      writer
-	mutations   batcher[[]byte, *metadatapb.Reply]
-	lookups     batcher[*metadatapb.NamedKey, *metadatapb.Answer]
-	resolutions resolutionQueue
-	clock       atomic.Pointer[clockEstimate]
-	confirmed   consensus.ConfirmedEntry
+	writer    writer
+	mutations batcher[[]byte, *metadatapb.Reply]
+	// jobMutations and majorityJobMutations carry the deliveries shared and sharedMajority.
+	jobMutations, majorityJobMutations batcher[[]byte, *metadatapb.Reply]
+	lookups                            batcher[*metadatapb.NamedKey, *metadatapb.Answer]
+	resolutions                        resolutionQueue
+	clock                              atomic.Pointer[clockEstimate]
+	confirmed                          consensus.ConfirmedEntry
 	// reporting is set while the progress reporter has a command in flight.
 	reporting atomic.Bool
 }
@@ -83,10 +88,10 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 		shardID, state := uint32(position), &c.shards[position]
 		state.writer.id = writerID
 		state.resolutions.flush = func() { c.flushResolutions(shardID) }
-		state.mutations.ctx, state.lookups.ctx, state.mutations.pacer = c.ctx, c.ctx, &c.pacer
-		state.mutations.prepare = func(ctx context.Context, mutations [][]byte, recordFailure func(error), done func(*metadatapb.Reply, error)) (send func()) {
-			return c.prepareCommand(ctx, shardID, mutations, consensus.AllSites, recordFailure, done)
-		}
+		c.setUpBatcher(&state.mutations, shardID, consensus.AllSites, maxBatchesInFlight)
+		c.setUpBatcher(&state.jobMutations, shardID, consensus.AllSites, maxJobBatchesInFlight)
+		c.setUpBatcher(&state.majorityJobMutations, shardID, consensus.Majority, maxJobBatchesInFlight)
+		state.lookups.ctx, state.mutations.pacer = c.ctx, &c.pacer
 		state.lookups.prepare = func(ctx context.Context, keys []*metadatapb.NamedKey, recordFailure func(error), done func(*metadatapb.Answer, error)) (send func()) {
 			query := &metadatapb.Query{Shard: shardID, Operation: &metadatapb.Query_GetObjects{GetObjects: &metadatapb.KeyList{Keys: keys}}}
 			return prepareCall(ctx, c, shardID, lookupMethod, query, recordFailure, done)
@@ -95,6 +100,13 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 	flushMethod.HandleInline(c.transport, c.handleFlush)
 	c.goroutines.Go(c.reportIdleProgress)
 	return c
+}
+
+func (c *Client) setUpBatcher(b *batcher[[]byte, *metadatapb.Reply], shardID uint32, durability consensus.Durability, maxInFlightCount int) {
+	b.ctx, b.maxInFlightCount = c.ctx, maxInFlightCount
+	b.prepare = func(ctx context.Context, mutations [][]byte, recordFailure func(error), done func(*metadatapb.Reply, error)) (send func()) {
+		return c.prepareCommand(ctx, shardID, mutations, durability, recordFailure, done)
+	}
 }
 
 // Close ends the client's background work and fails its batched requests. The shards keep its
@@ -192,6 +204,9 @@ const (
 	direct
 	// directMajority is for bookkeeping that must go on while a site is unreachable.
 	directMajority
+	// shared and sharedMajority are like those two, but share commands with other jobs. They take no credit.
+	shared
+	sharedMajority
 )
 
 // sendMutation sends mutation under ticket and waits out any hold. The outcome is nil for
@@ -208,6 +223,10 @@ func (c *Client) sendMutation(ctx context.Context, ticket *Ticket, mutation *met
 		switch mode {
 		case batched:
 			reply, position, err = c.shards[id.Shard].mutations.submitItem(ctx, encoded, len(encoded))
+		case shared:
+			reply, position, err = c.shards[id.Shard].jobMutations.submitItem(ctx, encoded, len(encoded))
+		case sharedMajority:
+			reply, position, err = c.shards[id.Shard].majorityJobMutations.submitItem(ctx, encoded, len(encoded))
 		case direct:
 			reply, err = c.sendCommand(ctx, id.Shard, [][]byte{encoded}, consensus.AllSites)
 		case directMajority:

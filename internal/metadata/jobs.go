@@ -20,7 +20,7 @@ const jobBucketID = 0
 
 // PutJob creates the job if job.Revision is 0, and otherwise replaces that revision. It returns the new revision or ErrJobRevision.
 func (c *Client) PutJob(ctx context.Context, job *metadatapb.Job) (uint64, error) {
-	return c.putJob(ctx, job, direct)
+	return c.putJob(ctx, job, shared)
 }
 
 // PutJobOnMajority is PutJob for a change that must succeed while a site is unreachable.
@@ -80,13 +80,13 @@ func (c *Client) ScanJobs(ctx context.Context, removedOnly bool, visit func(page
 
 // DeleteResults closes the job for good, and removes its result rows from every shard.
 func (c *Client) DeleteResults(ctx context.Context, id string) error {
-	_, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteResults{DeleteResults: id}}, direct)
+	_, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_DeleteResults{DeleteResults: id}}, shared)
 	return err
 }
 
 // OpenJob lets every shard accept the job's results. A closed job stays closed.
 func (c *Client) OpenJob(ctx context.Context, id string) error {
-	_, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: id}}, direct)
+	_, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: id}}, shared)
 	return err
 }
 
@@ -102,7 +102,7 @@ func addPhaseCounts(totals map[uint32]PhaseCounts, counts []*metadatapb.PhaseCou
 
 // CloseJob makes every shard reject further results, and returns the final counts by phase. It is idempotent.
 func (c *Client) CloseJob(ctx context.Context, id string) (map[uint32]PhaseCounts, error) {
-	outcomes, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_CloseJob{CloseJob: id}}, direct)
+	outcomes, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_CloseJob{CloseJob: id}}, shared)
 	if err != nil {
 		return nil, err
 	}

@@ -104,10 +104,10 @@ func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snap
 		// A hold is a lease that starts after start. If all were granted in half of its term, none had lapsed by then,
 		// and nobody needs to wait for the second phase. The grant of a queued hold is not yet durable in both sites.
 		if wait.ReadBootClock()-start < timeout/2 && !anyQueued.Load() {
-			c.runInBackground("end snapshot holds", func(ctx context.Context) error { return c.endHolds(ctx, request.ID, attempt, directMajority) })
+			c.runInBackground("end snapshot holds", func(ctx context.Context) error { return c.endHolds(ctx, request.ID, attempt, sharedMajority) })
 			return snapshot, nil
 		}
-		if err := c.endHolds(ctx, request.ID, attempt, direct); !errors.Is(err, errHoldLapsed) {
+		if err := c.endHolds(ctx, request.ID, attempt, shared); !errors.Is(err, errHoldLapsed) {
 			return snapshot, err
 		}
 	}
@@ -181,7 +181,7 @@ func compactNamedKeys(keys []*metadatapb.NamedKey) []*metadatapb.NamedKey {
 
 // beginHold returns the pin's index once the hold is granted, or 0 if it expired in the queue.
 func (c *Client) beginHold(ctx context.Context, shardID uint32, anyQueued *atomic.Bool, hold *metadatapb.BeginHold) (uint64, error) {
-	outcome, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_BeginHold{BeginHold: hold}}, direct)
+	outcome, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_BeginHold{BeginHold: hold}}, shared)
 	if err != nil || outcome.Index != 0 {
 		return outcome.GetIndex(), err
 	}
@@ -335,7 +335,7 @@ func (c *Client) LocatePinnedObject(ctx context.Context, snapshotID string, key 
 
 // ReleaseSnapshot removes the pins. The shards then unlink the versions that only they retained. It is idempotent.
 func (c *Client) ReleaseSnapshot(ctx context.Context, id string) error {
-	return c.applyInSteps(ctx, func([]byte) *metadatapb.Mutation {
+	return c.applyInSteps(ctx, shared, func([]byte) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleasePin{ReleasePin: id}}
 	})
 }

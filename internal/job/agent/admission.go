@@ -61,6 +61,8 @@ type allocator struct {
 	// lastStartAt is the time of the last start within the headroom, and memoryLimitSum the memory that the running tasks may use.
 	lastStartAt    time.Time
 	memoryLimitSum uint64
+	// lastPollAt is when a request of a scheduler last led to a choice.
+	lastPollAt time.Time
 }
 
 func getMemoryLimit(charge Resources) uint64 {

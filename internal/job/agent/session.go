@@ -25,6 +25,8 @@ const (
 	// The window lets the queue hold queueDuration of work, and at most maxQueuedPerSlot tasks for each slot.
 	queueDuration    = 250 * time.Millisecond
 	maxQueuedPerSlot = 1024
+	// admissionPollInterval separates the admissions that only the passing of time can have made possible.
+	admissionPollInterval = 50 * time.Millisecond
 	// waitingLifetime is how long responses repeat the reason of a failed store.
 	waitingLifetime = 2 * time.Second
 )
@@ -285,7 +287,11 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 		j.heldReply, j.responseDeadline = reply, j.lastContact.Add(heartbeatInterval)
 		j.responseTimer.Reset(heartbeatInterval)
 	}
-	a.startAttempts()
+	// The choice of the next attempt visits all jobs, so the heartbeats of hundreds must not each repeat it.
+	if len(attempts)+len(request.RevokedAttempts) > 0 || j.lastContact.Sub(a.allocator.lastPollAt) >= admissionPollInterval {
+		a.allocator.lastPollAt = j.lastContact
+		a.startAttempts()
+	}
 	a.scheduleResponse(j)
 }
 
