@@ -14,7 +14,8 @@ import (
 
 const (
 	// minFreeBytes is the least margin. A file system may refuse a write while it reports a few free blocks.
-	minFreeBytes = 1 << 20
+	minFreeBytes      = 1 << 20
+	minFreeInodeCount = 1 << 10
 	// scratchFaultCode marks a Failure that discards the attempt. Its exit code is an errno.
 	scratchFaultCode = "ScratchFault"
 )
@@ -39,6 +40,15 @@ func probeScratch(directory int, reserveBytes int64) unix.Errno {
 	}
 	errno, _ := errors.AsType[unix.Errno](err)
 	return errno
+}
+
+// acceptsWrites is probeScratch without a new file. It is false wherever that may fail.
+func acceptsWrites(directory int, reserveBytes int64) bool {
+	var stat unix.Statfs_t
+	if unix.Fstatfs(directory, &stat) != nil || int64(stat.Bavail)*stat.Bsize < max(minFreeBytes, reserveBytes) {
+		return false
+	}
+	return stat.Ffree > minFreeInodeCount && unix.Futimes(directory, nil) == nil
 }
 
 func newScratchError(errno unix.Errno) error {

@@ -164,8 +164,8 @@ func (s *workerServer) sendReply(reply *sandboxpb.Reply) error {
 	s.tasks, s.batch = nil, nil
 	s.programCPUTime = getCPUTime(unix.RUSAGE_CHILDREN)
 	if reply.HasWorker = s.process != nil; reply.HasWorker {
-		s.programCPUTime += sumProcessCPUTime()
-		if failure := s.process.execution.checkFreeSpace(); failure != nil {
+		s.programCPUTime += sumProcessCPUTime(s.process.listProcesses())
+		if failure := s.process.checkFreeSpace(); failure != nil {
 			reply.Failure = failure
 		}
 	}
@@ -174,9 +174,8 @@ func (s *workerServer) sendReply(reply *sandboxpb.Reply) error {
 }
 
 // sumProcessCPUTime returns the CPU time of the live processes and of the children that those have reaped.
-func sumProcessCPUTime() time.Duration {
+func sumProcessCPUTime(names []string) time.Duration {
 	var usage processUsage
-	names, _ := listProcesses()
 	for _, name := range names {
 		usage.addStat(name)
 	}

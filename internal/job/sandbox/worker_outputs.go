@@ -29,7 +29,7 @@ const (
 	maxBatchedFileCount = 256
 )
 
-// errNeedsDisk voids a task of a batch whose named files cannot travel in its reply.
+// errNeedsDisk voids a task in memory whose named files cannot travel in its reply.
 var errNeedsDisk = errors.New("the task's named files need a disk")
 
 type workerDirectory struct {
@@ -201,7 +201,7 @@ func (t *workerTask) visitNamedFiles(visit func(outputEntry) error) error {
 	return err
 }
 
-// readNamedFiles returns those of a task of a batch.
+// readNamedFiles returns those of a task in memory.
 func (t *workerTask) readNamedFiles() (files []*sandboxpb.File, err error) {
 	var totalSize int64
 	err = t.visitNamedFiles(func(entry outputEntry) error {
@@ -223,7 +223,7 @@ func (t *workerTask) readNamedFiles() (files []*sandboxpb.File, err error) {
 	return files, err
 }
 
-// moveNamedFiles moves those of a single task to new directories below the output directory of other commands. The
+// moveNamedFiles moves those of a task on disk to new directories below the output directory of other commands. The
 // worker may have a descriptor of its own directories.
 func (t *workerTask) moveNamedFiles() error {
 	root := t.directory.path + "/" + t.getOutputDirectoryName()

@@ -11,8 +11,14 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
-// The end of a task of a batch measures its files and its memory if it has run this many times as long as that takes.
-const measurementCostFactor = 50
+const (
+	// The end of a task in memory measures its files and its memory if it has run this many times as long as that takes.
+	measurementCostFactor = 50
+	// The outputs of a single task are in memory if the last one was shorter than maxShortTaskDuration.
+	maxShortTaskDuration = 20 * time.Millisecond
+	// A task of a batch, which has no log and holds up the others, runs again alone after this time and that of a start.
+	maxBatchedTaskDuration = 5 * time.Second
+)
 
 // workerProcess is one run of a worker's command.
 type workerProcess struct {
@@ -27,6 +33,10 @@ type workerProcess struct {
 	isVoid bool
 	// hasProcessEvents is set if a process has stopped or ended during the task.
 	hasProcessEvents bool
+	// processNames is nil, or the result of listProcesses since the last such event.
+	processNames []string
+	// hasShortTasks is set if the last task has been short, and has had outputs that suit memory.
+	hasShortTasks bool
 
 	// startDuration is zero until the worker has read its first task. startReads are kept until that task's reply.
 	startDuration time.Duration
@@ -90,6 +100,14 @@ func (w *workerProcess) isAlive() bool {
 	return w.execution.limitFailure == nil && w.execution.hasRunningStage() && !w.isVoid
 }
 
+// listProcesses relies on the tracer, which reports each start and each end of a process.
+func (w *workerProcess) listProcesses() []string {
+	if w.processNames == nil {
+		w.processNames, _ = listProcesses()
+	}
+	return w.processNames
+}
+
 // waitForEvent serves the worker's processes, its stdin and its stderr once. It reports whether awaited is readable.
 func (w *workerProcess) waitForEvent(awaited int) (isReadable bool, err error) {
 	e := w.execution
@@ -116,7 +134,7 @@ func (w *workerProcess) waitForEvent(awaited int) (isReadable bool, err error) {
 		err = w.serveStdin()
 	}
 	if err == nil && (descriptors[2].Revents != 0 || e.hasUnreadEvents) {
-		w.hasProcessEvents = true
+		w.hasProcessEvents, w.processNames = true, nil
 		_, err = e.collectStatuses()
 	}
 	if err == nil && !time.Now().Before(e.watchdog.nextCheck) {
@@ -160,7 +178,7 @@ func (w *workerProcess) markTaskRead() error {
 func (w *workerProcess) checkProgress() (err error) {
 	switch age := time.Since(w.execution.watchdog.start); {
 	case w.task == nil:
-	case w.server.batch != nil && age > max(maxSequentialDuration, w.startDuration):
+	case w.server.batch != nil && age > max(maxBatchedTaskDuration, w.startDuration):
 		w.isVoid = true
 	case w.pipes.stdin >= 0 && w.stall.isWaitingForStdin(w.pipes.stdin) && !w.pipes.hasUnreadStdout():
 		err = w.observeOrder()
@@ -218,14 +236,15 @@ func (w *workerProcess) serveTask() (isAlive bool, err error) {
 	task := w.task
 	switch {
 	case errors.Is(err, errNeedsDisk):
-		w.task = nil
+		w.task, w.hasShortTasks = nil, false
 		return w.isAlive(), w.server.abandonTask(task)
 	case violation != nil || err != nil:
 		e.limitFailure = violation
 		return false, err
 	}
 	w.describeTask(reply)
-	w.task = nil
+	hasSmallOutputs := output.size <= maxInlineOutputBytes && !reply.HasOutputFiles
+	w.task, w.hasShortTasks = nil, hasSmallOutputs && time.Since(e.watchdog.start) < maxShortTaskDuration
 	return w.isAlive() && w.pipes.stdin >= 0, w.server.finishTask(task, reply, output)
 }
 
@@ -270,7 +289,7 @@ func (w *workerProcess) inspectProcesses() (*sandboxpb.Failure, error) {
 	if failure := e.observer.FinishTask(e); failure != nil {
 		return failure, nil
 	}
-	if w.server.batch != nil && time.Since(e.watchdog.start) < measurementCostFactor*w.measurementCost {
+	if w.task.isInMemory && time.Since(e.watchdog.start) < measurementCostFactor*w.measurementCost {
 		return nil, nil
 	}
 	return w.measureTask()
@@ -280,7 +299,7 @@ func (w *workerProcess) inspectProcesses() (*sandboxpb.Failure, error) {
 func (w *workerProcess) measureTask() (failure *sandboxpb.Failure, err error) {
 	e, costBefore := w.execution, getCPUTime(unix.RUSAGE_THREAD)
 	err = runPrivileged(func() error {
-		peakBytes, residentBytes := takePeakMemory()
+		peakBytes, residentBytes := takePeakMemory(w.listProcesses())
 		e.RecordMemoryUse(peakBytes)
 		w.residentBytes = residentBytes
 		if usedBytes, _ := e.workspace.measureScratch(); usedBytes > e.setup.DiskLimitBytes {
@@ -292,6 +311,15 @@ func (w *workerProcess) measureTask() (failure *sandboxpb.Failure, err error) {
 	return failure, err
 }
 
+// checkFreeSpace spares short tasks the probe's new file, which each check of the limits still creates.
+func (w *workerProcess) checkFreeSpace() *sandboxpb.Failure {
+	e := w.execution
+	if w.hasShortTasks && acceptsWrites(e.workspace.temporary.descriptor, e.setup.ReserveBytes) {
+		return nil
+	}
+	return e.checkFreeSpace()
+}
+
 // collectOutputs sets the named files of reply.
 func (w *workerProcess) collectOutputs(reply *sandboxpb.Reply) (_ workerOutput, _ *sandboxpb.Failure, err error) {
 	e, task := w.execution, w.task
@@ -299,7 +327,7 @@ func (w *workerProcess) collectOutputs(reply *sandboxpb.Reply) (_ workerOutput, 
 	var failure *sandboxpb.Failure
 	switch {
 	case err != nil || task.removeEmptyOutputDirectory():
-	case w.server.batch != nil:
+	case task.isInMemory:
 		reply.Files, err = task.readNamedFiles()
 	default:
 		if err, reply.HasOutputFiles = task.moveNamedFiles(), true; err == nil {

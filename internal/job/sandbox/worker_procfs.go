@@ -21,9 +21,8 @@ func listProcessIDs() (pids []int) {
 }
 
 // takePeakMemory returns the largest resident size of a process since the last call, and the largest now.
-func takePeakMemory() (peakBytes, residentBytes int64) {
+func takePeakMemory(names []string) (peakBytes, residentBytes int64) {
 	var buffer procBuffer
-	names, _ := listProcesses()
 	for _, name := range names {
 		status := buffer.read("/proc/" + name + "/status")
 		peak, resident := parseField(status, "\nVmHWM:")<<10, parseField(status, "\nVmRSS:")<<10

@@ -20,7 +20,8 @@ type workerTask struct {
 	// observedPaths are its files and the assets that are not known to be intact.
 	observedPaths []string
 	// directory holds its output file and its output directory.
-	directory *workerDirectory
+	directory  *workerDirectory
+	isInMemory bool
 	// hasBeenRead is set once the worker has read the task's line, unless it has printed something before that.
 	hasBeenRead, hasPrintedEarly bool
 	// lacksOutputDirectory is set once that has been removed.
@@ -39,8 +40,10 @@ func (s *workerServer) beginTask() (*workerTask, error) {
 	if inspected.prepareObservation(); inspected.readObserver != nil {
 		task.observedPaths = inspected.readObserver.ListPaths()
 	}
-	// A task of a batch runs again alone if its output is too large for memory.
-	if task.directory = &s.directories.disk; s.batch != nil {
+	// A file and a directory on disk cost more than a short task. One whose outputs do not suit memory runs again.
+	hasSmallInput := len(task.request.Files) > 0 || len(task.request.InputName) == 0
+	task.isInMemory = s.batch != nil || hasSmallInput && s.process != nil && s.process.hasShortTasks
+	if task.directory = &s.directories.disk; task.isInMemory {
 		task.directory = &s.directories.memory
 	}
 	err := errors.Join(s.inputs.present(task.request),

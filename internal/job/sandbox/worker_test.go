@@ -208,7 +208,7 @@ func TestWorkerStartAndEachTaskHaveTheirOwnTimeLimit(t *testing.T) {
 		w.requireSuccess((*testWorker).runAlone, "time.sleep(2.1)")
 	}
 	require.Equal(t, 1, w.startCount)
-	requireFailed(t, w.runBatched("time.sleep(60)", textInput), api.Timeout, "time limit")
+	requireFailed(t, w.runBatched("time.sleep(600)", textInput), api.Timeout, "time limit")
 }
 
 func TestWorkerThatCannotStart(t *testing.T) {
