@@ -1,0 +1,126 @@
+import time
+
+import pandas
+import pytest
+
+import mobula
+from mobula import Map, Reduce, Worker
+
+
+def test_map_and_reduce_with_progress_results_and_outputs(client, bucket, capsys):
+    urls = [bucket.put_object(key, b"line\n" * count) for count, key in enumerate(["a b+é", "c/../d%20", "e"], 1)]
+    job = client.submit_job(Map("wc -l"), inputs=bucket.url, name="a label é")
+    assert job.wait(on_status=mobula.print_progress)["succeeded_count"] == 3
+    assert "succeeded: 3 of 3 succeeded, 0 failed" in capsys.readouterr().err
+    results = list(job.list_results())
+    assert [result["input"] for result in results] == urls
+    assert [client.read_object(result["output"]) for result in results] == [b"1\n", b"2\n", b"3\n"]
+    assert job.read_output() == b"1\n2\n3\n"
+    assert next(client.list_jobs(name="a label é"))["id"] == job.id
+    total = Reduce('awk -v k="$K" "{n += \\$1} END {print n * k}"', limits={"memory_bytes": 1 << 28})
+    assert client.submit_job(Map("wc -l"), total, inputs=urls, env={"K": 7}).read_output() == b"42\n"
+    assert client.submit_job(Map("true"), inputs=urls).read_output() == b""
+
+
+def test_failed_job_raises_and_can_be_retried(client, bucket):
+    bucket.put_object("a", b"0")
+    slow = bucket.put_object("b", b"3")
+    job = client.submit_job(
+        Map('echo why >&2; sleep "$(cat)"; echo done'), inputs=bucket.url, limits={"timeout_seconds": 2}
+    )
+    with pytest.raises(mobula.JobFailedError, match=r"1 of 2 failed\n.*/b: .*\(Timeout\)\n  why"):
+        job.read_output()
+    assert job.read_output(check=False) == b"done\n"
+    assert [result["input"] for result in job.list_results(failed_only=True)] == [slow]
+    assert job.retry(limits={"timeout_seconds": 60}).read_output() == b"done\ndone\n"
+
+
+@pytest.mark.parametrize("line_count", [3, 400_000])
+def test_failure_log(client, bucket, line_count):
+    job = client.submit_job(Map(f"seq {line_count} >&2; echo partial; exit 3"), inputs=bucket.put_object("a", b""))
+    job.wait(check=False)
+    log = job.read_failure_log(next(job.list_results()))
+    assert log.stderr.startswith(b"1\n2\n") and log.stderr.endswith(b"%d\n" % line_count)
+    assert (b"bytes are not kept" in log.stderr) == (line_count > 3)
+    assert log.stdout == b"partial\n"
+
+
+def test_logs_timeout_and_cancel(client, bucket):
+    url = bucket.put_object("a", b"")
+    job = client.submit_job(Map("echo started >&2; sleep 600"), inputs=url)
+    with pytest.raises(TimeoutError):
+        job.wait(timeout=0.1)
+    while not (logs := job.read_logs(url)):
+        time.sleep(0.1)
+    assert logs[0]["data"] == b"started\n"
+    job.cancel()
+    assert job.wait(check=False)["state"] == "cancelled"
+
+
+@pytest.mark.parametrize("convert", [list, pandas.DataFrame, lambda rows: pandas.DataFrame(rows).set_index("note")])
+def test_rows_and_data_frames(client, bucket, convert):
+    notes = ['a;b,"c"\td', "é\nf", None]
+    rows = [
+        {"note": note, "size": size, "file": bucket.put_object(f"f{size}", b"x" * size)}
+        for size, note in enumerate(notes)
+    ]
+    job = client.submit_job(Map('echo "$note|$size|$k|$(cat "$file")"'), tasks=convert(rows), each={"k": [1, 2.5]})
+    expected = [f"{note or ''}|{size}|{k}|{'x' * size}\n" for size, note in enumerate(notes) for k in (1, 2.5)]
+    assert job.read_output().decode() == "".join(expected)
+    assert next(job.list_results())["variables"] == {"note": notes[0], "size": "0", "file": rows[0]["file"], "k": "1"}
+
+
+@pytest.mark.parametrize(
+    ("arguments", "error", "message"),
+    [
+        ({"tasks": []}, ValueError, "no rows"),
+        ({"tasks": "samples.csv"}, TypeError, "row 0"),
+        ({"tasks": [{"a": 1}, {"b": 1}]}, ValueError, "row 1 of tasks has the columns"),
+        ({"tasks": [{"a": 1}, {"a": None}]}, ValueError, "row 1 of tasks has only empty cells"),
+        ({"tasks": [{"a": [1, 2]}]}, TypeError, "not list"),
+        ({"tasks": [{"PATH": 1}]}, mobula.ApiError, "PATH"),
+        ({"inputs": "s3://b/k", "each": {"k": "abc"}}, TypeError, "list of values"),
+        ({"inputs": "s3://b/k", "assets": "no-such-file"}, FileNotFoundError, "no-such-file"),
+        ({"inputs": "s3://b/k", "no_such_option": 1}, mobula.ApiError, "no_such_option"),
+        ({"inputs": []}, mobula.ApiError, "no inputs"),
+    ],
+)
+def test_bad_arguments(client, arguments, error, message):
+    with pytest.raises(error, match=message):
+        client.submit_job(Map("true"), **arguments)
+
+
+def test_token_starts_one_job(client, bucket):
+    url = bucket.put_object("a", b"")
+    assert len({client.submit_job(Map("true"), inputs=url, token=bucket.url).id for _ in range(2)}) == 1
+
+
+WORKER = """
+import pathlib, subprocess
+from mobula.worker import serve_tasks
+
+print("a banner")
+
+def convert(task):
+    text = pathlib.Path(task.input_file).read_text()
+    subprocess.run("cat; echo noise", shell=True)
+    pathlib.Path(task.output_directory, text).write_text(task.input)
+    return {"text": "é", "bytes": b"b", "none": None, "number": 1}[text]
+
+serve_tasks(convert)
+"""
+
+
+def test_worker_helper(client, bucket, tmp_path):
+    for index, text in enumerate(["text", "unknown", "bytes", "number", "none"]):
+        bucket.put_object(str(index), text)
+    (tmp_path / "convert.py").write_text(WORKER)
+    assets = [tmp_path / "convert.py", mobula.PACKAGE_DIRECTORY]
+    job = client.submit_job(Worker("python3 convert.py"), inputs=bucket.url, assets=assets)
+    assert job.read_output(join="bytes", check=False) == "éb".encode()
+    results = list(job.list_results())
+    assert [result["status"] for result in results] == ["succeeded", "failed", "succeeded", "failed", "succeeded"]
+    assert "KeyError: 'unknown'" in results[1]["error"]["message"]
+    assert "Traceback" in results[1]["error"]["stderr"]
+    assert "not int" in results[3]["error"]["message"]
+    assert client.read_object(results[4]["files"][0]).decode() == bucket.url + "4"

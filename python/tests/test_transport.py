@@ -1,0 +1,82 @@
+import os
+import socket
+import socketserver
+import threading
+from contextlib import contextmanager, suppress
+from urllib.parse import urlsplit
+
+import pytest
+
+import mobula
+
+
+@contextmanager
+def run_proxy(change_reply):
+    """Yield the URL of a proxy of the gateway. change_reply maps a request and its whole reply to what is sent."""
+    gateway = urlsplit(os.environ["AWS_ENDPOINT_URL"])
+    if gateway.scheme == "https":
+        pytest.skip("the proxy cannot change an encrypted reply")
+
+    class Handler(socketserver.StreamRequestHandler):
+        def handle(self):
+            header = b"".join(iter(self.rfile.readline, b"\r\n"))
+            _, _, rest = header.partition(b"Content-Length: ")
+            request = header + b"Connection: close\r\n\r\n" + self.rfile.read(int(rest.split()[0]) if rest else 0)
+            with socket.create_connection((gateway.hostname, gateway.port)) as upstream, suppress(OSError):
+                upstream.sendall(request)
+                self.wfile.write(change_reply(request, upstream.makefile("rb").read()))
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
+
+
+def test_streams_resume_after_each_cut(client, bucket):
+    job = client.submit_job(mobula.Map('seq 100; echo "$k"'), inputs=bucket.put_object("a", b""), each={"k": range(40)})
+    expected = job.read_output(), list(job.list_results())
+    with run_proxy(lambda _, reply: reply[:2000]) as url:
+        cut_job = mobula.Client(url).get_job(job.id)
+        assert (cut_job.read_output(), list(cut_job.list_results())) == expected
+
+
+def test_damaged_bytes_are_refused(client, bucket):
+    url = bucket.put_object("a", b"GATTACA\n")
+    job = client.submit_job(mobula.Map("cat"), inputs=url)
+    with run_proxy(lambda _, reply: reply.replace(b"GATTACA", b"GATTACC")) as proxy:
+        with pytest.raises(mobula.ChecksumError):
+            mobula.Client(proxy).get_job(job.id).read_output()
+        with pytest.raises(mobula.ChecksumError):
+            mobula.Client(proxy).read_object(url)
+
+
+def test_submission_whose_reply_is_lost_starts_one_job(bucket):
+    with run_proxy(lambda _, reply: b"") as url:
+        client = mobula.Client([url, os.environ["AWS_ENDPOINT_URL"]])
+        job = client.submit_job(mobula.Map("true"), inputs=bucket.put_object("a", b""), name=bucket.url)
+        assert [status["id"] for status in client.list_jobs(name=bucket.url)] == [job.id]
+        with pytest.raises(mobula.UnreachableError):
+            mobula.Client(url, retry_timeout=0).get_job(job.id).wait()
+
+
+def test_error_replies(client):
+    with pytest.raises(mobula.ApiError) as raised:
+        client.get_job("a" * 20).get_status()
+    assert raised.value.status == 404
+    with pytest.raises(mobula.ApiError, match="SignatureDoesNotMatch"):
+        next(mobula.Client(access_key=os.environ["AWS_ACCESS_KEY_ID"], secret_key="wrong").list_jobs())
+
+
+def test_settings_come_from_the_profile_or_are_missing(monkeypatch, tmp_path):
+    names = ["AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]
+    lines = [f"{key} = {os.environ[name]}" for key, name in zip(["endpoint_url", *names[1:]], names, strict=True)]
+    for name in [*names, "MOBULA_ENDPOINTS"]:
+        monkeypatch.delenv(name)
+    with pytest.raises(mobula.MobulaError, match="no endpoint"):
+        mobula.Client()
+    (tmp_path / "config").write_text("\n".join(["[profile lab]", *lines]))
+    monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
+    monkeypatch.setenv("AWS_PROFILE", "lab")
+    assert list(mobula.Client().list_jobs(name="no such name")) == []
