@@ -36,6 +36,7 @@ func TestBenchmarksVerifyTheirAnswers(t *testing.T) {
 		"job --inputs 500 --write-rate 0 --reduce",
 		"job --inputs 50 --write-rate 0 --command bash --xargs 4 --xargs-inputs 20",
 		"job --inputs 50 --write-rate 0 --command files",
+		"job --inputs 50 --write-rate 0 --command python",
 		"job --inputs 2 --write-rate 0 --command scan --max-size 2000000 --xargs 2",
 		"large-job --inputs 3 --min-size 2000000 --max-size 40000000",
 		"job-latency --runs 2",
