@@ -66,6 +66,7 @@ type Agent struct {
 	images *image.Cache
 	chunks chunkCache
 	copies copyCache
+	checks checkRegistry
 	// runTask is produceResult, except in benchmarks of everything around it.
 	runTask func(*attempt, io.Writer) (*jobpb.Result, error)
 
@@ -115,7 +116,7 @@ func New(config Config) (*Agent, error) {
 	job.FindHostChangeMethod.Handle(member.GetTransport(), a.handleFindHostChange)
 	job.ReadLogsMethod.Handle(member.GetTransport(), a.handleReadLogs)
 	a.registerShellMethods(member.GetTransport())
-	a.assets.registerMethods(member.GetTransport())
+	a.assets.registerMethods(member.GetTransport(), &a.copies)
 	member.AddStatusSource(a.FillStatus)
 	a.checkHealth()
 	a.group.Go(a.runExpiry)

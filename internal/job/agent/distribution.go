@@ -17,7 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// A large asset, or the stream of an image, spreads through one tree in each site. The site's holder orders the nodes as they ask, and each node
+// A large asset, a shared copy, or the stream of an image, spreads through one tree in each site. The site's holder orders the nodes as they ask, and each node
 // reads from its parent's cache while that is still being written, so no node sends the asset more than assetFanout
 // times. A node whose parent fails reads the rest from the stored copy. Each node checks the whole against the record.
 
@@ -106,7 +106,7 @@ func (p *assetProgress) readChunk(ctx context.Context, offset int64) ([]byte, er
 	}
 }
 
-func (c *assetCache) registerMethods(transport *rpc.Transport) {
+func (c *assetCache) registerMethods(transport *rpc.Transport, copies *copyCache) {
 	joinAssetTreeMethod.HandleInline(transport, func(from rpc.NodeID, request *jobpb.AssetRequest, reply func(*jobpb.AssetResponse, error)) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -121,10 +121,13 @@ func (c *assetCache) registerMethods(transport *rpc.Transport) {
 		c.mutex.Lock()
 		entry := c.entries[request.Version]
 		c.mutex.Unlock()
-		if entry == nil {
+		progress := copies.findProgress(request.Version)
+		if entry != nil {
+			progress = &entry.progress
+		} else if progress == nil {
 			return nil, rpc.Errorf(rpc.Absent, "the asset is not cached")
 		}
-		data, err := entry.progress.readChunk(ctx, request.Offset)
+		data, err := progress.readChunk(ctx, request.Offset)
 		return &jobpb.AssetResponse{Data: data}, err
 	})
 }

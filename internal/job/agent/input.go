@@ -121,7 +121,14 @@ func (e *execution) verifyPinnedFile(
 	isUnread := func(offset, length int64) bool {
 		return pinned == e.attempt.task.Input && e.hasSkippedInput(offset, length)
 	}
-	return verifyFile(ctx, file, path, pinned.Object.Blob.Size, commandEnded, e.attempt.job.shell.hasTerminal(), isUnread)
+	var stat unix.Stat_t
+	if err := unix.Stat(path, &stat); err != nil {
+		return err
+	}
+	size := pinned.Object.Blob.Size
+	checks, release := e.agent.checks.acquire(fileID{stat.Dev, stat.Ino}, size)
+	defer release()
+	return verifyFile(ctx, file, path, size, checks, commandEnded, e.attempt.job.shell.hasTerminal(), isUnread)
 }
 
 // hasSkippedInput reports whether the sandbox has observed that no byte of a range of the task's input was read.
@@ -136,18 +143,20 @@ func (e *execution) hasSkippedInput(offset, length int64) bool {
 // it leaves out the chunks of which the page cache has no trace, so that a terminal's user does not wait for them.
 // The second check also leaves out those for which isUnread holds.
 func verifyFile(
-	ctx context.Context, file verifiableFile, path string, size int64, commandEnded <-chan struct{}, skipsUnread bool,
-	isUnread func(offset, length int64) bool,
+	ctx context.Context, file verifiableFile, path string, size int64, checks *chunkChecks,
+	commandEnded <-chan struct{}, skipsUnread bool, isUnread func(offset, length int64) bool,
 ) error {
 	handle, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer handle.Close()
+	// since is the start of the task, and then the end of its command.
+	since := time.Now()
 	verifyChunk := func(offset int64) error {
 		length := min(verifyChunkSize, size-offset)
 		if mayHaveBeenRead(handle, offset, length) {
-			return file.Verify(ctx, offset, length)
+			return checks.ensureChecked(offset, since, func() error { return file.Verify(ctx, offset, length) })
 		} else if skipsUnread {
 			return nil
 		}
@@ -166,6 +175,7 @@ func verifyFile(
 	if err == nil {
 		err = waitForClose(ctx, commandEnded)
 	}
+	since = time.Now()
 	// The end of the file comes first, because it is the likeliest part to be still cached.
 	for offset := (size - 1) / verifyChunkSize * verifyChunkSize; offset >= 0 && err == nil; offset -= verifyChunkSize {
 		if !isUnread(offset, verifyChunkSize) {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -38,6 +39,8 @@ type copyKey struct {
 type sharedCopy struct {
 	key    copyKey
 	cancel context.CancelFunc
+	// progress lets other nodes of the site read a copy on disk in place of its holder.
+	progress assetProgress
 	// The fields up to err are set when fetched is closed. checksums has one for each verifyChunkSize bytes.
 	fetched   chan struct{}
 	file      *spool
@@ -50,7 +53,7 @@ type sharedCopy struct {
 	idleSince      time.Time
 }
 
-// Write adds to the copy while it is fetched.
+// Write adds to the checksums while the copy is fetched.
 func (c *sharedCopy) Write(data []byte) (int, error) {
 	for remainder := data; len(remainder) > 0; {
 		offset := int(c.size % verifyChunkSize)
@@ -61,7 +64,7 @@ func (c *sharedCopy) Write(data []byte) (int, error) {
 		c.checksums[last], c.size = checksum.Update(c.checksums[last], part), c.size+int64(len(part))
 		remainder = remainder[len(part):]
 	}
-	return c.file.Write(data)
+	return len(data), nil
 }
 
 // Verify checks one chunk.
@@ -104,6 +107,16 @@ func (c *copyCache) acquire(key copyKey) (shared *sharedCopy, isNew bool) {
 	}
 	shared.referenceCount++
 	return shared, isNew
+}
+
+// findProgress returns nil unless the node has or is fetching a copy of version on disk.
+func (c *copyCache) findProgress(version string) *assetProgress {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if shared := c.copies[copyKey{version, true}]; shared != nil {
+		return &shared.progress
+	}
+	return nil
 }
 
 // discard keeps later tasks from taking a copy that the caller references.
@@ -162,7 +175,7 @@ func (a *Agent) fetchSharedCopy(
 		go func() {
 			defer close(shared.fetched)
 			defer shared.cancel()
-			if shared.err = a.fillSharedCopy(fetchContext, shared, shuffle.NewPinnedExtent(plan, pinned)); shared.err != nil {
+			if shared.err = a.fillSharedCopy(fetchContext, shared, plan, pinned); shared.err != nil {
 				a.copies.discard(shared)
 			}
 		}()
@@ -178,19 +191,28 @@ func (a *Agent) fetchSharedCopy(
 	return shared, nil
 }
 
-func (a *Agent) fillSharedCopy(ctx context.Context, shared *sharedCopy, extent shuffle.Extent) error {
+// fillSharedCopy takes a copy on disk through the site's tree, so that its holder sends it at most assetFanout times.
+func (a *Agent) fillSharedCopy(
+	ctx context.Context, shared *sharedCopy, plan *jobpb.Plan, pinned *metadatapb.PinnedObject,
+) error {
+	extent := shuffle.NewPinnedExtent(plan, pinned)
+	if !shared.key.isOnDisk {
+		return shuffle.CopyExtentWithinSite(ctx, a.config.Objects, extent, shared.file)
+	}
 	if shared.file.getFreeSize() < 2*uint64(extent.Length) {
 		a.copies.evict(time.Now())
 	}
-	if shared.key.isOnDisk {
-		if err := shared.file.moveToDisk(); err != nil {
-			return err
-		}
+	download := assetDownload{pinned.Object, extent, &shared.progress, shared}
+	file, err := a.downloadAsset(ctx, download, true)
+	if errors.Is(err, errAssetChecksum) {
+		shared.size, shared.checksums = 0, nil
+		file, err = a.downloadAsset(ctx, download, false)
 	}
-	if err := shuffle.CopyExtentWithinSite(ctx, a.config.Objects, extent, shared); err != nil {
+	if err != nil {
 		return err
 	}
-	return shared.file.finish(0o444)
+	shared.file = file
+	return os.Chmod(file.getFile("").Path, 0o444)
 }
 
 // presentSharedCopy takes over a reference, and verifies what the task may have read of a copy on disk.

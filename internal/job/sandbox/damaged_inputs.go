@@ -27,6 +27,8 @@ const (
 	// minAlwaysObservedBytes is the size from which the reads of an intact file are observed too, for Report.InputReads.
 	// That slows each seek, and saves the verification of the unread part, which takes about a second a gigabyte.
 	minAlwaysObservedBytes = 1 << 30
+	// minObservedRegionBytes replaces it for a task with variables and an index, which probably reads one region of many.
+	minObservedRegionBytes = 64 << 20
 )
 
 // ErrUnknownStdinReaders means that the task must run again with Task.ObservesStdin.
@@ -59,8 +61,8 @@ func isIntactInMemory(file File) bool {
 	return damage == nil && err == nil
 }
 
-// addFiles adds the files that a task sees in directory.
-func (c checkedFiles) addFiles(directory string, files []File) (err error) {
+// addFiles adds the files that a task sees in directory. It omits the intact ones below minObservedSize.
+func (c checkedFiles) addFiles(directory string, files []File, minObservedSize int64) (err error) {
 	for _, file := range files {
 		checked := inputcheck.NewFile(file.Data)
 		if file.Path != "" {
@@ -68,7 +70,7 @@ func (c checkedFiles) addFiles(directory string, files []File) (err error) {
 				return fmt.Errorf("open %s for its check: %w", file.Name, err)
 			}
 		}
-		if checked != nil && checked.IsKnownIntact() && checked.GetSize() < minAlwaysObservedBytes {
+		if checked != nil && checked.IsKnownIntact() && checked.GetSize() < minObservedSize {
 			checked.Close()
 		} else if checked != nil || isEmptyCompressedFile(file) {
 			c[directory+"/"+file.Name] = checked
@@ -107,7 +109,7 @@ type assetCheck struct {
 
 func startAssetCheck(assets []File) (*assetCheck, error) {
 	c := &assetCheck{files: checkedFiles{}}
-	if err := c.files.addFiles(workPath, assets); err != nil {
+	if err := c.files.addFiles(workPath, assets, minAlwaysObservedBytes); err != nil {
 		c.files.close()
 		return nil, err
 	}
@@ -175,7 +177,11 @@ func (s *Sandbox) startInputCheck(ctx context.Context, request *sandboxpb.Reques
 	} else if task.Input != nil {
 		c.inlineFiles = append([]File{*task.Input}, task.Sidecars...)
 	}
-	if err := c.files.addFiles(inputPath, onDisk); err != nil {
+	minObservedSize := int64(minAlwaysObservedBytes)
+	if len(task.Variables) > 0 && len(task.Sidecars) > 0 {
+		minObservedSize = minObservedRegionBytes
+	}
+	if err := c.files.addFiles(inputPath, onDisk, minObservedSize); err != nil {
 		c.close()
 		return nil, err
 	}
@@ -248,7 +254,7 @@ func (c *inputCheck) findDamage(ctx context.Context, reply *sandboxpb.Reply, std
 	if c.stopEarlyCheck != nil {
 		c.stopEarlyCheck()
 	}
-	if err := c.files.addFiles(inputPath, c.inlineFiles); err != nil {
+	if err := c.files.addFiles(inputPath, c.inlineFiles, minAlwaysObservedBytes); err != nil {
 		return "", err
 	}
 	for _, reads := range reply.Reads {

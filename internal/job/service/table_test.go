@@ -150,6 +150,19 @@ func TestTables(t *testing.T) {
 			_, results := f.runToEnd(spec, api.JobFailed)
 			require.Equal(f, []api.TaskErrorCode{api.NonZeroExit, api.NonZeroExit}, listResultCodes(results))
 		},
+		"rows share the copies of the objects that their node lacks": func(f *fixture) {
+			contents, sheet := map[string]string{}, "a,b\n"
+			for index := range 4 {
+				contents[fmt.Sprint(index)] = strings.Repeat(large[:len(large)-16*index], 5)
+			}
+			var expected strings.Builder
+			for index := range 16 {
+				sheet += fmt.Sprintf("@%d,@%d\n", index/4, index%4)
+				fmt.Fprintln(&expected, len(contents[fmt.Sprint(index/4)])+len(contents[fmt.Sprint(index%4)]))
+			}
+			f.putObjects(contents)
+			require.Equal(f, expected.String(), f.runJob(f.newTableSpec(sheet, mapPhase(`cat "$a" "$b" | wc -c`))))
+		},
 		"a row runs beside its largest object": func(f *fixture) {
 			contents, sheet := map[string]string{}, "small,large\n"
 			for index := range 6 {

@@ -12,6 +12,15 @@ var (
 )
 
 var packageMutants = []Mutant{
+	{Name: "no-row-occurrence", Tests: PackageTests{"internal/job/service", "TestTables"}, Edits: []Edit{
+		{"internal/job/plan/rows.go", `"%d %s", row.Occurrence,`, `"%d %s", 0,`},
+	}},
+	{Name: "no-group-failure", Tests: PackageTests{"internal/job/service", "TestGroups"}, Edits: []Edit{
+		{"internal/job/scheduler/groups.go", "case group.failedCount > 0 &&", "case false &&"},
+	}},
+	{Name: "no-key-blocks", Tests: PackageTests{"internal/metadata", "KeysInBlocks"}, Edits: []Edit{
+		{"internal/metadata/shard/pins.go", ".HasBlocks = true", ".HasBlocks = false"},
+	}},
 	{Name: "no-batch-hold", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/barrier.go", "return mutation.Bucket != nil && mayPinPrefix(", "return false && mayPinPrefix("}}},
 	{Name: "no-staged-output-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "if w.pending.queues[", "if false && w.pending.queues["}}},
 	{Name: "no-output-placement-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "if result.PlacementEpoch < w.header.PlacementEpoch {", "if false {"}}},
