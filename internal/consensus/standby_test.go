@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -43,5 +44,14 @@ func TestBusyStandbyAcknowledgesAtTheTick(t *testing.T) {
 			return s.getUrgency(s.getPeer(s.ids[westPeer]), &raftpb.Message{Type: raftpb.MsgAppResp.Enum(), Term: new(uint64(2)), Index: new(uint64(2))})
 		}
 		assert.Equal(t, []urgency{sendAtTick, sendAtSync, sendAtSync}, []urgency{getUrgency(true, true), getUrgency(true, false), getUrgency(false, true)})
+	})
+}
+
+func TestSlowHostLimitsNoDeferrableWork(t *testing.T) {
+	runScript(t, func(s scriptedPeers) {
+		s.loop.host.config.Budget.RecordCPU(4, 1)
+		assert.Negative(t, s.loop.getReportedSpareRate())
+		s.loop.slowHoldDown.extend(s.loop.now, minSlowHoldDown, maxSlowHoldDown)
+		assert.EqualValues(t, math.MaxInt32, s.loop.getReportedSpareRate())
 	})
 }

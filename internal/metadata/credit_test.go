@@ -1,6 +1,7 @@
 package metadata
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,5 +19,12 @@ func TestOnlyACommitOfResultsIsRefusable(t *testing.T) {
 		require.NoError(t, err)
 		request := &metadatapb.ProposeRequest{WorkClass: uint32(credit.Job), WorkCost: 100, Command: &metadatapb.Command{Mutations: [][]byte{encoded}}}
 		require.Equal(t, credit.Work{Class: credit.Job, Cost: 100, IsRefusable: expected}, classifyProposal(request))
+	}
+}
+
+func TestBatchIsChargedByItsBytesUpToItsResultCount(t *testing.T) {
+	for resultSize, expectedCost := range map[int]uint32{126: 25, 60_000: 100} {
+		batch := &metadatapb.ResultBatch{Results: slices.Repeat([][]byte{make([]byte, resultSize)}, 100)}
+		require.Equal(t, expectedCost, credit.GetWork(withBatchCost(t.Context(), batch)).Cost)
 	}
 }

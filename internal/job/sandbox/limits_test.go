@@ -166,6 +166,7 @@ func TestTasksHaveTheLowestPriority(t *testing.T) {
 		s := f.newSandbox(Spec{})
 		s.requirePrograms("ionice", "chrt")
 		s.requireOutput("ionice", "idle\n")
+		s.requireOutput("nice", "19\n")
 		if f.manager.UsesCgroups() {
 			s.requireOutput("grep -qc "+cgroupTreePrefix+" /proc/self/cgroup && echo member", "member\n")
 			return

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -52,4 +53,18 @@ func TestNodeIsToldWhichShardHasRejectedItsOutput(t *testing.T) {
 	exchanges, _ := m.flush()
 	require.Len(t, exchanges, 1)
 	require.Equal(t, []uint32{3}, exchanges[0].request.RejectingShards)
+}
+
+func TestPartialBatchWaitsForTheCommitIntervalOrTheLastResult(t *testing.T) {
+	m := newMachine(0)
+	m.now, m.unfinishedCount = time.Hour, 4
+	commitResult := func() []*commitBatch {
+		m.queueCommit(commit{task: &task{}, outcome: &jobpb.Outcome{}})
+		return m.takeBatches()
+	}
+	m.handleBatch(commitResult()[0])
+	require.Empty(t, commitResult())
+	m.now += maxCommitInterval
+	require.Len(t, commitResult()[0].commits, 2)
+	require.Len(t, commitResult(), 1, "the last result of the stage")
 }

@@ -38,8 +38,8 @@ var (
 	jobNodeCount  = flag.Int("job-nodes", 24, "storage nodes of TestLargeJob")
 	jobInputCount = flag.Int("job-inputs", 2000, "inputs of TestLargeJob")
 	jobShardCount = flag.Uint("job-shards", 2, "shards of TestLargeJob")
-	jobScenarios  = flag.String("job-scenarios", "idle,slow-tasks,kill",
-		"the jobs of TestLargeJob, in order: idle, busy-witness, busy-host, slow-tasks, or kill with an optional delay, as in kill:200ms")
+	jobScenarios  = flag.String("job-scenarios", "idle,slow-tasks,kill-scheduler,kill",
+		"the jobs of TestLargeJob, in order: idle, busy-witness, busy-host, slow-tasks, or kill-scheduler or kill with an optional delay, as in kill:200ms")
 	jobProfilePath = flag.String("job-profile", "", "file for a CPU profile of the first job of TestLargeJob, with the label role")
 )
 
@@ -238,11 +238,15 @@ func (c *largeCluster) runJob(scenario string, profile io.Writer) time.Duration 
 	c.recordEvent("submit returns")
 	var victims []string
 	var fault sync.WaitGroup
-	if name == "kill" {
+	if name == "kill-scheduler" {
+		victims = []string{"east-scheduler-1"}
+	} else if name == "kill" {
 		victims = []string{"east-metadata-1", "east-scheduler-1"}
 		for _, m := range c.listMachines(clusterpb.Role_ROLE_STORAGE, devcluster.East)[:min(killedStorageNodeCount, *jobNodeCount/8)] {
 			victims = append(victims, m.Name)
 		}
+	}
+	if victims != nil {
 		delay, _ := time.ParseDuration(delayText)
 		fault.Go(func() {
 			time.Sleep(delay)
@@ -310,7 +314,9 @@ func TestLargeJob(t *testing.T) {
 		c.putInputs()
 		time.Sleep(5 * time.Second) // Leaders move to their preferred nodes, and connections open.
 		for scenario := range strings.SplitSeq(*jobScenarios, ",") {
-			c.runJob(scenario, profile)
+			if duration := c.runJob(scenario, profile); scenario == "kill-scheduler" {
+				require.Less(t, duration, time.Second, "in simulated time, the successor has waited for the liveness timeout")
+			}
 			profile = nil
 		}
 		require.NoError(t, c.Down(t.Context()))
