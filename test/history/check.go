@@ -82,6 +82,7 @@ func (h *History) FindViolations(options Options) []Violation {
 	for index, job := range h.Jobs {
 		c.checkInstant(job, snapshots[index], registers)
 	}
+	c.checkQueuedJobs()
 	c.checkLargeJobs()
 	c.checkPasses()
 	if h.IsVersioned {

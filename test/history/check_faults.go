@@ -120,6 +120,9 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 			requireCount(count, 1, fmt.Sprintf("ended %s jobs with %d reducers", shape[0].Type, shape[len(shape)-1].ReducerCount))
 		}
 	}
+	if withJobs && !slices.ContainsFunc(h.QueuedJobs, (*QueuedJob).hasSucceeded) {
+		requireCount(0, 1, "succeeded jobs that were queued")
+	}
 	for subject, isMatch := range map[string]func(*Job) bool{
 		"ended jobs with published files": func(job *Job) bool { return len(job.Published) > 0 },
 		"ended jobs with a split input":   func(job *Job) bool { return job.Text != "" && job.Error == "" },

@@ -163,10 +163,11 @@ type History struct {
 	StartedAt time.Time
 	Gateways  []Gateway
 	// Values is indexed by ValueID - 1.
-	Values    []Value
-	Faults    []Fault
-	Jobs      []*Job
-	LargeJobs []*LargeJob
+	Values     []Value
+	Faults     []Fault
+	Jobs       []*Job
+	QueuedJobs []*QueuedJob `json:",omitempty"`
+	LargeJobs  []*LargeJob
 	// IsVersioned means that the bucket keeps every version. Versions then lists them at the end, each key's newest first.
 	IsVersioned bool
 	Versions    []Entry

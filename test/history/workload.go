@@ -119,6 +119,7 @@ func (r *Recorder) StartWorkload(ctx context.Context, config WorkloadConfig) *Wo
 			if config.WithJobs {
 				w.startPipelineClients(g)
 				w.startTableClient()
+				w.startClient(jobInterval, w.runJobChain)
 				for _, shape := range jobShapes {
 					w.startClient(jobInterval, func(random *rand.Rand) bool { return w.runJob(shape, random) })
 				}
