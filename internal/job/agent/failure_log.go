@@ -11,6 +11,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/excerpt"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -78,6 +79,10 @@ func (a *Agent) storeFailureLog(t *attempt, failure *jobpb.Failure) error {
 		if failure.Stdout = log.Stdout.Head; log.Stderr.Size <= int64(len(failure.Stderr)) {
 			return nil
 		}
+	}
+	if code := api.TaskErrorCode(failure.Code); code == api.QuotaExceeded || code == api.OutOfSpace {
+		failure.LogError = "it would take more of the space that the task's output has lacked"
+		return nil
 	}
 	size := int64(log.SizeVT())
 	if failure.LogError = a.chargeLog(t.job, size); failure.LogError != "" {
