@@ -238,9 +238,10 @@ func (c *largeCluster) runJob(scenario string, profile io.Writer) time.Duration 
 	c.recordEvent("submit returns")
 	var victims []string
 	var fault sync.WaitGroup
-	if name == "kill-scheduler" {
+	switch name {
+	case "kill-scheduler":
 		victims = []string{"east-scheduler-1"}
-	} else if name == "kill" {
+	case "kill":
 		victims = []string{"east-metadata-1", "east-scheduler-1"}
 		for _, m := range c.listMachines(clusterpb.Role_ROLE_STORAGE, devcluster.East)[:min(killedStorageNodeCount, *jobNodeCount/8)] {
 			victims = append(victims, m.Name)
