@@ -106,8 +106,12 @@ func (s failureSummary) getAdvice(status *api.JobStatus) string {
 		// A retry reads the same snapshot, in which these inputs are absent.
 		return advice + " An input names one object, unless it ends in / or is a glob."
 	}
-	return advice + fmt.Sprintf(" 'mobula shell --job %[1]s INPUT' opens a task's sandbox.\n"+
-		"'mobula job retry %[1]s' runs them again with the same commands and input versions, optionally with other limits.", status.ID)
+	// A shell has one input, and no variables of a row.
+	hasRows := slices.ContainsFunc(slices.Collect(maps.Values(s)), func(group *failureGroup) bool { return group.examples[0].Task != "" })
+	if !hasRows {
+		advice += fmt.Sprintf(" 'mobula shell --job %s INPUT' opens a task's sandbox.", status.ID)
+	}
+	return advice + fmt.Sprintf("\n'mobula job retry %[1]s' runs them again with the same commands and input versions, optionally with other limits.", status.ID)
 }
 
 // failureCause leaves out the message and stderr, which often name the input and would make each failure its own group.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -42,7 +43,8 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 	if origin := record.GetAttributes().GetProvenance(); origin != nil {
 		status.Provenance = &api.Provenance{JobID: origin.JobId, Phase: int(origin.Phase)}
 		status.Provenance.Input, status.Provenance.InputVersion = record.DescribeInput()
-		if c.user.Administrator || c.user.Id == origin.SubmitterId {
+		seesDetails := c.user.Administrator || c.user.Id == origin.SubmitterId
+		if status.Provenance.Input = jobplan.FormatInput(status.Provenance.Input, seesDetails); seesDetails {
 			if err := h.jobs.CompleteProvenance(c.Context(), origin, status.Provenance); err != nil {
 				return nil, err
 			}

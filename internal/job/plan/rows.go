@@ -16,7 +16,9 @@ import (
 const (
 	// TaskNamePrefix starts the name of a task of a job with a table.
 	TaskNamePrefix = "task-"
-	// maxRowDescriptionSize bounds the variables in the provenance of each published file.
+	// variablesMarker precedes the variables in a description. They are quoted, and cannot contain it.
+	variablesMarker = "\x00variables"
+	// maxRowDescriptionSize bounds the variables in the provenance of each output.
 	maxRowDescriptionSize = 1024
 )
 
@@ -68,19 +70,29 @@ func GetResultRow(task *jobpb.Task) *jobpb.Row {
 	return &jobpb.Row{Variables: task.Row.Variables, Occurrence: task.Row.Occurrence, InputUrl: task.Row.InputUrl}
 }
 
-// DescribeRow returns the row's input and variables. Rows have the same description exactly if those are equal,
+// DescribeRow returns the row's input and variables, for a provenance. Rows have the same description exactly if those are equal,
 // whatever their positions and the order of their columns.
 func DescribeRow(row *jobpb.Row) string {
-	description := []byte(row.InputUrl)
+	description := make([]byte, 0, 128)
 	for _, assignment := range slices.Sorted(slices.Values(row.Variables)) {
 		name, value, _ := strings.Cut(assignment, "=")
-		description = strconv.AppendQuote(append(description, " "+name+"="...), value)
+		description = strconv.AppendQuote(append(append(append(description, ' '), name...), '='), value)
 	}
 	if len(description) > maxRowDescriptionSize {
 		start := strings.ToValidUTF8(string(description[:maxRowDescriptionSize/2]), "")
 		description = fmt.Appendf(nil, "%s... sha256:%x", start, sha256.Sum256(description))
 	}
-	return strings.TrimPrefix(string(description), " ")
+	return row.InputUrl + variablesMarker + string(description)
+}
+
+// FormatInput returns the text of a result of DescribeInput. Like a job's environment, the variables are not for every
+// reader of an output.
+func FormatInput(description string, showsVariables bool) string {
+	url, variables, _ := strings.Cut(description, variablesMarker)
+	if !showsVariables {
+		return url
+	}
+	return strings.TrimPrefix(url+variables, " ")
 }
 
 // DescribeInput names what the task of stage 0 with rowKey has read, in any job. row is that of its result.

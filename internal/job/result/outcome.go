@@ -71,9 +71,11 @@ func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result, output
 // nameOutput completes a result that has its blob, so that the shard derives the key of GetOutputLocation and the provenance.
 func nameOutput(plan *jobpb.Plan, task *jobpb.Task, result *metadatapb.NewResult) {
 	switch isFinal := jobplan.IsFinalStage(plan, task.Stage); {
+	case isFinal && task.Stage == 0 && task.Row == nil:
+		result.InputId = task.Input.Object.Blob.Id
 	case isFinal && task.Stage == 0:
-		if task.Row == nil {
-			result.InputId = task.Input.Object.Blob.Id
+		if result.InputUrl = jobplan.DescribeRow(task.Row); !jobplan.IsSheetRow(task) {
+			result.InputVersion = task.Input.Object.FormatVersion()
 		}
 	case isFinal:
 		result.OutputName = strings.TrimPrefix(jobplan.GetFinalKey(plan, task), jobplan.GetOutputRoot(plan))

@@ -141,8 +141,11 @@ func TestTables(t *testing.T) {
 			spec.Tasks, spec.Reuse, spec.Overwrite = f.newTableSpec("n,f\n2,@b\n1,@a\n").Tasks, first.ID, true
 			f.runToEnd(spec, api.JobSucceeded)
 			require.Equal(f, []string{"published/1.x", "published/2.z", "published/3.y"}, f.listKeys(f.bucket, "published/"))
-			input, _ := f.getObject("published/2.z").DescribeInput()
-			require.Equal(f, fmt.Sprintf(`f=%q n="2"`, f.getURL("b")), input)
+			for _, key := range []string{"published/2.z", "out/" + first.ID + "/task-00001"} {
+				input, _ := f.getObject(key).DescribeInput()
+				require.Equal(f, fmt.Sprintf(`f=%q n="2"`, f.getURL("b")), jobplan.FormatInput(input, true))
+				require.Empty(f, jobplan.FormatInput(input, false))
+			}
 		},
 		"a damaged object of a row fails it": func(f *fixture) {
 			f.putObjects(map[string]string{"good": large, "cut.gz": "\x1f\x8b\x08\x00\x00\x00\x00\x00\x00\x03\x4b\x4c"})

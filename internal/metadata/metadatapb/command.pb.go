@@ -1899,6 +1899,9 @@ type NewResult struct {
 	OutputName string `protobuf:"bytes,7,opt,name=output_name,json=outputName,proto3" json:"output_name,omitempty"`
 	// As in Provenance.
 	InputId *blobpb.WriteID `protobuf:"bytes,8,opt,name=input_id,json=inputId,proto3" json:"input_id,omitempty"`
+	// As in Provenance, for a task of a table. Since format version 4.
+	InputUrl     string `protobuf:"bytes,14,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
+	InputVersion string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
 	// As in TaskResult.
 	Partitions []byte `protobuf:"bytes,12,opt,name=partitions,proto3" json:"partitions,omitempty"`
 	// For a blob with copies: what a Command of its writer would report, and Mutation.placement_epoch.
@@ -1993,6 +1996,20 @@ func (x *NewResult) GetInputId() *blobpb.WriteID {
 		return x.InputId
 	}
 	return nil
+}
+
+func (x *NewResult) GetInputUrl() string {
+	if x != nil {
+		return x.InputUrl
+	}
+	return ""
+}
+
+func (x *NewResult) GetInputVersion() string {
+	if x != nil {
+		return x.InputVersion
+	}
+	return ""
 }
 
 func (x *NewResult) GetPartitions() []byte {
@@ -3752,7 +3769,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06naming\x18\x05 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12;\n" +
 	"\n" +
 	"provenance\x18\x06 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
-	"provenance\"\x84\x03\n" +
+	"provenance\"\xc6\x03\n" +
 	"\tNewResult\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\fR\x04task\x12\x16\n" +
 	"\x06failed\x18\x02 \x01(\bR\x06failed\x12\x12\n" +
@@ -3762,7 +3779,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x03md5\x18\x06 \x01(\fR\x03md5\x12\x1f\n" +
 	"\voutput_name\x18\a \x01(\tR\n" +
 	"outputName\x12/\n" +
-	"\binput_id\x18\b \x01(\v2\x14.mobula.blob.WriteIDR\ainputId\x12\x1e\n" +
+	"\binput_id\x18\b \x01(\v2\x14.mobula.blob.WriteIDR\ainputId\x12\x1b\n" +
+	"\tinput_url\x18\x0e \x01(\tR\binputUrl\x12#\n" +
+	"\rinput_version\x18\x0f \x01(\tR\finputVersion\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\f \x01(\fR\n" +
 	"partitions\x125\n" +

@@ -176,6 +176,7 @@ func (w *batchApplier) putOutput(result *metadatapb.NewResult, getObject func(ke
 	}
 	if w.record.Blob, w.record.Md5 = result.Blob, result.Md5; w.record.Attributes != nil {
 		w.record.Attributes.Provenance.InputId = result.InputId
+		w.record.Attributes.Provenance.InputUrl, w.record.Attributes.Provenance.InputVersion = result.InputUrl, result.InputVersion
 	}
 	if isVersioned(w.bucket, w.getBucket(w.bucket.Id, false)) {
 		w.record.Key = string(w.key[numberKeySize:])
