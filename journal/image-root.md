@@ -16,6 +16,18 @@ A mount point below `/tmp` had left its parents writable and outside the reset b
 Bind mounts share inodes, so a task can take an advisory lock on an image's file that another job's task sees, as on the host's `/usr`. Named pipes
 would be a channel between jobs, so the cache does not create an image's.
 
+## Why a job was slower in an image
+
+100,000 inputs of the filter job took 1.75 to 2.03 s in the Debian base, and 1.37 to 1.53 s on the host. The runners' CPU time for a task was equal (111 and 112 µs on four cores), so
+the suspected program checks were not the cause. Two others were:
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Each sandbox made about 80 more mounts. Debian's base has no `/etc/hosts`, so all 66 entries of `/etc` were mounted one by one, and each mount takes locks of the whole kernel | `enterRoot` in the runners' profile. On 32 cores the job took 10 s more of CPU time, most of it outside the nodes' own figures | The cache unpacks an empty `/etc/hosts` as a mount point. That reverses the second option above for one file: the node verifies its index, which has the file, and the digest covers only the stream. An empty directory is created, not mounted |
+| A job's first verification includes the lookup of all entries, and the next one waited twenty times as long, with all results held | Read from the code, and not measured by itself. The change alone left the image slower | The pause follows the shorter of the last two verifications |
+
+The test of the first change met a crash: the lookups that a lease starts could outlast it, and then read the index of an unloaded tree. They now hold the tree.
+
 ## Which programs a fast path may stand in for
 
 The filters identified a program by its name, its directory and a string such as `GNU coreutils` in its file. In an image, `sha1sum` copied to

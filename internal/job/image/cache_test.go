@@ -325,3 +325,35 @@ func TestUnusedImagesAreEvictedOldestFirst(t *testing.T) {
 	f.freeBytes.Store(0)
 	requireKept(true, false, false, false)
 }
+
+func TestImageGainsAMountPointForHosts(t *testing.T) {
+	f := newFixture(t)
+	for script, expected := range map[string]string{
+		"mkdir etc":                      "./etc/hosts 0\n",
+		"mkdir etc; echo own >etc/hosts": "./etc/hosts 4\n",
+		"mkdir etc; ln -s a etc/hosts":   "./etc/hosts 1\n",
+		"mkdir other; ln -s other etc":   "",
+		"echo >etc":                      "",
+	} {
+		lease, _ := f.acquireLease(f.packImage(script))
+		require.Equal(t, expected, runScript(t, lease.Directory, `find . -name hosts -printf '%p %s\n'`), script)
+		lease.ReportFailure()
+		require.NoError(t, lease.Verify(t.Context()), script)
+	}
+}
+
+// Unloading the tree under the lookups would crash the node.
+func TestTreeStaysLoadedDuringTheLookupsOfAnEndedLease(t *testing.T) {
+	f := newFixture(t)
+	image := f.packImage(sampleScript)
+	first, release := f.acquireLease(image)
+	release()
+	first.tree.structure.mutex.Lock()
+	_, err := f.cache.Acquire(t.Context(), image.Source)
+	require.NoError(t, err)
+	f.cache.releaseTree(first.tree)
+	f.cache.evictTrees(time.Now().Add(2*unloadTimeout), 0)
+	require.NotNil(t, first.tree.index)
+	f.cache.retainTree(image.Source) // The end of the test's context releases the lease again.
+	first.tree.structure.mutex.Unlock()
+}

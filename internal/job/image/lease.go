@@ -33,8 +33,14 @@ func (l *Lease) begin() error {
 	}
 	events := l.cache.watcher.collectEvents(l.tree.watch, noOpens)
 	l.firstEvent = events.nextNumber
-	// This overlaps the first task. Verify repeats it after a failure.
-	go func() { _ = l.verifyStructure(context.Background(), false) }()
+	// This overlaps the first task, and may outlast the lease. Verify repeats it after a failure.
+	l.cache.mutex.Lock()
+	l.tree.leaseCount++
+	l.cache.mutex.Unlock()
+	go func() {
+		defer l.cache.releaseTree(l.tree)
+		_ = l.verifyStructure(context.Background(), false)
+	}()
 	return events.change
 }
 

@@ -43,8 +43,8 @@ type unpacker struct {
 	allowance int64
 }
 
-// unpackTree creates directory. A named pipe would connect the jobs that share an image, so only keepsPipes creates those.
-func unpackTree(ctx context.Context, config *Config, reader *imagefile.Reader, directory string, keepsPipes bool) (*index, error) {
+// unpackTree creates directory. A named pipe would connect the jobs that share an image, so only init files keep those.
+func unpackTree(ctx context.Context, config *Config, reader *imagefile.Reader, directory string, isInitFiles bool) (*index, error) {
 	root := filepath.Join(directory, rootName)
 	if err := errors.Join(os.MkdirAll(root, 0o755), os.Chmod(directory, 0o755)); err != nil {
 		return nil, err
@@ -69,11 +69,16 @@ func unpackTree(ctx context.Context, config *Config, reader *imagefile.Reader, d
 		if entry.Type == imagefile.Directory {
 			directories = append(directories, entry)
 		}
-		if entry.Type == imagefile.NamedPipe && !keepsPipes {
+		if entry.Type == imagefile.NamedPipe && !isInitFiles {
 			continue
 		}
 		if err := u.createEntry(entry); err != nil {
 			return nil, fmt.Errorf("create /%s: %w", entry.Path, err)
+		}
+	}
+	if !isInitFiles {
+		if err := u.createHostsFile(); err != nil {
+			return nil, err
 		}
 	}
 	for _, entry := range directories {
@@ -82,6 +87,19 @@ func unpackTree(ctx context.Context, config *Config, reader *imagefile.Reader, d
 		}
 	}
 	return &u.index, nil
+}
+
+// createHostsFile adds an empty mount point for the sandbox's /etc/hosts, which most images lack. Without one, each
+// sandbox would mount every entry of /etc. See journal/image-root.md.
+func (u *unpacker) createHostsFile() error {
+	const hostsPath = "etc/hosts"
+	position, hasParent := u.positions[path.Dir(hostsPath)]
+	if _, exists := u.positions[hostsPath]; exists || !hasParent || !u.index.Entries[position].hasType(unix.S_IFDIR) {
+		return nil
+	}
+	return u.createEntry(&imagefile.Entry{
+		Path: hostsPath, Type: imagefile.RegularFile, Mode: 0o644, ModifiedUnix: imagefile.DefaultModifiedUnix,
+	})
 }
 
 // getPermissions adds what the node needs to verify and remove the entry without root.

@@ -118,10 +118,33 @@ func (b *rootBuilder) addEntries(source, target string) {
 		}
 		if destination, err := os.Readlink(entrySource); err == nil {
 			b.addLink(destination, entryTarget)
+		} else if entry.IsDir() && isEmptyDirectory(entrySource) {
+			b.copyEmptyDirectory(entrySource, entryTarget)
 		} else {
 			b.addBind(entrySource, entryTarget, readOnlyAttributes)
 		}
 	}
+}
+
+func isEmptyDirectory(path string) bool {
+	directory, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	_, err = directory.Readdirnames(1)
+	return errors.Is(err, io.EOF)
+}
+
+// copyEmptyDirectory saves a mount, which takes locks of the whole kernel.
+func (b *rootBuilder) copyEmptyDirectory(source, target string) {
+	b.apply(target, func(path string) error {
+		info, err := os.Stat(source)
+		if err != nil {
+			return err
+		}
+		return errors.Join(os.MkdirAll(path, 0o755), os.Chmod(path, info.Mode()), os.Chtimes(path, info.ModTime(), info.ModTime()))
+	})
 }
 
 // resolvePath follows symbolic links as a task would, so the result lies in the new root.

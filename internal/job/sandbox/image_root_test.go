@@ -52,6 +52,14 @@ func TestImageProvidesAllProgramsAndEtc(t *testing.T) {
 	f.newSandbox(Spec{}).requireFailure("ls /opt/env", api.NonZeroExit, "ls")
 }
 
+func TestEmptyDirectoriesOfAnImageNeedNoMount(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s := f.newSandbox(Spec{Root: Root{Directory: f.createImage("bash grep stat touch", "mkdir -m 750 srv; touch -d @9 srv")}})
+	s.requireOutput("stat -c '%a %Y' /srv; grep -c ' /srv ' /proc/self/mountinfo", "750 9\n0\n")
+	require.Contains(t, s.requireFailure("touch /srv/new", api.NonZeroExit, "touch").Stderr, "Read-only file system")
+}
+
 func TestLinksOfAnImageRedirectNoMount(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
