@@ -20,6 +20,8 @@ const (
 	// lastWriteBytes is how much a filter's program can print after its reader has exited: stdio holds back 4 KiB,
 	// and the first write may still have found the reader.
 	lastWriteBytes = 8 << 10
+	// streamPipeBytes takes one chunk. All tasks of a node share the kernel's limit on the pages of pipes.
+	streamPipeBytes = 128 << 10
 )
 
 // pipelineStream implements sandbox.Producer for the first stageCount stages of a pipeline.
@@ -139,6 +141,7 @@ func (e *execution) streamToProcesses(s *pipelineStream, stages []stage) error {
 	if err := errors.Join(unix.Pipe2(link[:], unix.O_CLOEXEC), unix.SetNonblock(link[1], true)); err != nil {
 		return err
 	}
+	_, _ = unix.FcntlInt(uintptr(link[1]), unix.F_SETPIPE_SZ, streamPipeBytes) // A smaller pipe is only slower.
 	e.StartStream(s, link[1], nil)
 	e.prepareGroup(stages)
 	return e.runProcesses(stages, &interpreter.Channel{Kind: interpreter.OpenFile, Descriptor: link[0]}, nil)

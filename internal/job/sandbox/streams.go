@@ -23,7 +23,9 @@ const (
 	maxStreamCount = 6
 	// A reader that takes 4 KiB at a time would wake the writer of a full pipe for each. So the runner sleeps instead,
 	// for about the time in which the reader takes half of the pipe. Beyond maxStreamDelay it waits for the reader.
-	minStreamDelay, maxStreamDelay = 50 * time.Microsecond, 6400 * time.Microsecond
+	minStreamDelay, maxStreamDelay = 25 * time.Microsecond, 3200 * time.Microsecond
+	// A smaller pipe is empty sooner than any sleep ends.
+	minDelayedPipeBytes = 64 << 10
 )
 
 // Producer computes the output of a stream.
@@ -50,9 +52,8 @@ type stream struct {
 	pending []byte
 
 	hasEnded, isStopped bool
-	// originalPipeSize is not 0 while the stream has enlarged its pipe to streamBufferBytes.
-	originalPipeSize int
-	writtenSize      int64
+	// pipeSize is the capacity of output, once that has been full.
+	pipeSize, writtenSize int64
 	// pausedSize is writtenSize at the last pause. That lasts for delay, until resumeTime, or while isBlocked.
 	pausedSize int64
 	delay      time.Duration
@@ -176,7 +177,7 @@ func (s *stream) advance() (err error) {
 		}
 	}
 	if s.hasEnded {
-		return s.restorePipe()
+		return io.EOF
 	}
 	if s.isStopped || len(s.pending) == 0 {
 		s.pending = nil
@@ -204,40 +205,18 @@ func (s *stream) stop() {
 
 // pause follows a write to a full pipe.
 func (s *stream) pause() {
-	if s.originalPipeSize == 0 && s.writtenSize >= streamBufferBytes {
+	if s.pipeSize == 0 {
 		size, _ := unix.FcntlInt(uintptr(s.output), unix.F_GETPIPE_SZ, 0)
-		if s.originalPipeSize = size; size < streamBufferBytes {
-			// The user's pipes may have reached their limit. The delay then grows to its bound.
-			_, _ = unix.FcntlInt(uintptr(s.output), unix.F_SETPIPE_SZ, streamBufferBytes)
-			return
-		}
+		s.pipeSize = int64(size)
 	}
 	switch acceptedSize := s.writtenSize - s.pausedSize; {
-	case s.originalPipeSize == 0, acceptedSize == 0 && s.delay == maxStreamDelay:
+	case s.pipeSize < minDelayedPipeBytes, acceptedSize == 0 && s.delay == maxStreamDelay:
 		s.isBlocked, s.awaited = true, unix.PollFd{Fd: int32(s.output), Events: unix.POLLOUT}
 		return
-	case acceptedSize < streamBufferBytes/8:
+	case acceptedSize < s.pipeSize/3:
 		s.delay = min(2*s.delay, maxStreamDelay)
-	case acceptedSize > streamBufferBytes*3/4:
+	case acceptedSize > s.pipeSize*3/4:
 		s.delay = max(s.delay/2, minStreamDelay)
 	}
 	s.pausedSize, s.resumeTime = s.writtenSize, time.Now().Add(s.delay)
-}
-
-// restorePipe returns io.EOF once the unread output fits in a pipe of the original size. Until then the program would
-// still be writing, and a shell can tell whether SIGPIPE has ended it.
-func (s *stream) restorePipe() error {
-	if s.process == nil || s.originalPipeSize == 0 || s.isStopped {
-		return io.EOF
-	}
-	if _, err := unix.FcntlInt(uintptr(s.output), unix.F_SETPIPE_SZ, s.originalPipeSize); !errors.Is(err, unix.EBUSY) {
-		return io.EOF
-	}
-	polls := []unix.PollFd{{Fd: int32(s.output)}}
-	if _, _ = unix.Poll(polls, 0); polls[0].Revents != 0 {
-		s.stop()
-		return nil
-	}
-	s.resumeTime, s.delay = time.Now().Add(s.delay), min(2*s.delay, maxStreamDelay)
-	return nil
 }

@@ -180,12 +180,11 @@ func TestSuspendedDecompressorKeepsItsSignalsAndItsPipe(t *testing.T) {
 		`exec 3< <(exec zcat /input/a.gz); read -r <&3; kill $!; wait $!; echo $?`:                                 "143\n",
 		`exec 3< <(exec zcat /input/a.gz); read -r <&3; kill -KILL $!; wait $!; echo $?`:                           "137\n",
 		`exec 3< <(exec zcat /input/a.gz); read -r <&3; kill -STOP $!; kill -CONT $!; wc -l <&3; wait $!; echo $?`: "49999\n0\n",
-		// The rest fits in the stream's pipe, but not in that of the program.
-		`zcat | { head -c 2900000 >/dev/null; sleep 0.1; }; echo ${PIPESTATUS[0]}`:                    "141\n",
-		`zcat | head -c 2000000 >/dev/null; (($(wc -c) < 500000)) && echo consumed`:                   "consumed\n",
-		`{ zcat; sleep 0.1; grep -l libc /proc/$(pgrep -x wc)/maps >mapped; } | wc -l; wc -l <mapped`: "50000\n0\n",
-		`exec 3> >(exec wc -l); zcat >&3; kill $!; wait $!; echo $?`:                                  "143\n",
-		`for i in {1..6}; do zcat /input/a.gz | wc -l >$i & done; wait; sort -u ?`:                    "50000\n",
+		`zcat | { head -c 2900000 >/dev/null; sleep 0.1; }; echo ${PIPESTATUS[0]}`:                                 "141\n",
+		`zcat | head -c 2000000 >/dev/null; (($(wc -c) < 500000)) && echo consumed`:                                "consumed\n",
+		`{ zcat; sleep 0.1; grep -l libc /proc/$(pgrep -x wc)/maps >mapped; } | wc -l; wc -l <mapped`:              "50000\n0\n",
+		`exec 3> >(exec wc -l); zcat >&3; kill $!; wait $!; echo $?`:                                               "143\n",
+		`for i in {1..6}; do zcat /input/a.gz | wc -l >$i & done; wait; sort -u ?`:                                 "50000\n",
 	} {
 		s.requireTaskOutput(f.newDiskTask("bash -c '"+command+"'", input), expected)
 	}
