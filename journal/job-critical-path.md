@@ -37,6 +37,9 @@ Job time in ms. Each row includes those above it.
 | Credit by bytes, batches of 256, the commit interval, the witness | 482 | 1,065 | | 1,918 | 896 | |
 | Early takeover; tasks for a whole round | 473 | 1,076 | 471 | 1,728 | 483 | 1,661 |
 
+A million inputs on 476 nodes then took 1,478 ms, and 5,075 with a busy host. The scheduler's 7.8 µs would add a bound of 2 s. In the first of these the listing ran out of memory,
+and the inputs were counted in a second scan.
+
 - **Credit.** A result was charged 20 µs and costs about 7, so the minimum of 25% gave a job a tenth of a busy host. A batch is now charged 20 µs for each 512 bytes, and at most that for each result.
   The job therefore takes more from a busy host than before, which is the share that the flag promises.
 - **The witness and slow hosts** no longer limit the rate, until half of their allowance of unapplied entries is used. Without that condition a long job could push them into snapshots. Leaving out each shard's standby
@@ -58,14 +61,22 @@ Job time in ms. Each row includes those above it.
 - **Outputs in packed rows, without a record each.** Leaving the records out of `BenchmarkApplyResults` bounds the gain: 0.8 to 1.0 µs a result instead of 2.6 to 3.0, of about 6 for a replica. For that third, about twenty readers of
   the object table would have to merge overlapping rows, and a GET would search all rows of a job. Writing the records later, in the background, costs more in total.
 - **Several schedulers or loops for a job.** A task waits in the queues of two nodes, which would belong to different loops. The loop's 2.5 µs allow 400,000 tasks a second, as much as the metadata takes. It no longer allocates a task,
-  its first attempt or its assignment; the gain was not measured.
+  its first attempt or its assignment; the gain was not measured, and a pending task has 48 more bytes.
 - **A batch's inputs in shared memory.** It would save two copies, about 8 of a task's 200 µs.
 
 ## One machine
 
 On 32 cores beside 1,500 writes a second, the writes alone keep 9 to 10 cores busy, and the runners take 7. These runs followed a restart, so the nodes also scrubbed, and the host withheld up to a third of the time.
 
+| Alternating starts of one cluster | Job, s | Write p99, ms |
+| --- | --- | --- |
+| With the commit interval and the credit | 6.34, 3.64; 4.66, 4.81 | 151, 77; 99, 99 |
+| Also with the priority, the spares, and other work on the runner | 3.49, 5.55; 2.75, 3.24; 2.81, 2.70 | 69, 113; 58, 87; 56, 56 |
+
+Only in the last pair, and partly in the one before it, did the host withhold little. The table precedes the last item below.
+
 - **Priority.** Tasks had the minimum CPU weight, but a thread that woke still found every core busy. Their cgroup is now idle. On five overloaded cores the p50 of writes beside a job fell from 49 to 60 ms to 33 to 43 (four jobs each).
+  Those jobs took twice as long, probably because they then yielded to other clusters' tasks, which were not idle.
 - **A bug.** Tasks never had nice 19: `sched_setattr` ignores the value for `SCHED_IDLE`, and with cgroups nothing set it. A host with tasks and metadata therefore held jobs at the minimum rate.
 - **Spares.** A node now keeps two for each core, up to 16, and builds one a second after its start. The guess that sandboxes caused the 0.4 s until the first percent was wrong: a status request waits for the listing. Their gain was not measured by itself.
 - **Idle cores.** A fifth of the cores stayed idle although 66 slots had work, and the rig showed that the protocol allows six times the rate. Each follower of a batch took the agent's mutex to be admitted and finished, so the leader now
