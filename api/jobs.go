@@ -277,9 +277,9 @@ type TaskError struct {
 
 // TaskResult is the outcome of one input, or of one reduce task if Phase and Reducer are set.
 type TaskResult struct {
-	// Task is "task-" and the task's number in a job with Tasks or Each. A row of a table has no Input.
+	// Task is "task-" and the task's number in a job with Tasks or Each. For a row of Tasks, Input repeats it.
 	Task string `json:"task,omitempty"`
-	// Variables are the cells and values as written. A group has those that all of its tasks share.
+	// Variables are the cells and values as written.
 	Variables map[string]string `json:"variables,omitempty"`
 	// Group is $MOBULA_GROUP, in a phase with groups.
 	Group *string `json:"group,omitempty"`

@@ -1165,8 +1165,8 @@ components:
       type: object
       description: The outcome of one input, or of one reduce task if phase and reducer are set.
       properties:
-        task: {type: string, description: 'With tasks or each, "task-" and the number of the task.'}
-        variables: {type: object, additionalProperties: {type: string}, description: The cells and values as written. A group has those that all of its tasks share.}
+        task: {type: string, description: 'With tasks or each, "task-" and the number of the task. For a row of tasks, input repeats it.'}
+        variables: {type: object, additionalProperties: {type: string}, description: The cells and values as written.}
         group: {type: string, description: The value of $MOBULA_GROUP.}
         input: {type: string}
         input_etag: {type: string}
