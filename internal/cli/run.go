@@ -7,6 +7,7 @@ import (
 )
 
 const inputHelp = `An INPUT is an object, a prefix that ends in "/", or a quoted glob such as 's3://runs/**/*.vcf'.
+With --tasks, each row of a table is a task, its columns are variables, and its URLs are paths.
 Inputs are read as they stood at submission. A map task gets one input on stdin and as the file
 $MOBULA_INPUT_FILE, and its stdout is its output. Commands run as in plain bash. A program of
 the command that fails, also in a pipeline or substitution, fails the task unless the command tests it;

@@ -16,7 +16,8 @@ const (
 	sheetRowCount = 12
 	// rowCommand prints "NAME COPY NONCE PATH MD5" for each file of its row, in the order of the paths.
 	rowCommand = `read -r nonce < /proc/sys/kernel/random/uuid; sleep 0.0$((RANDOM % 10))
-find "$first" "$second" -type f | sort | xargs md5sum | while read -r digest path; do echo $name $copy $nonce $path $digest; done`
+find "$first" "$second" -type f | sort | xargs md5sum |
+while read -r digest path; do echo $name $copy $nonce $path $digest; done`
 	// groupCommand prints a nonce and its group, and then its input.
 	groupCommand = `echo $(cat /proc/sys/kernel/random/uuid) $MOBULA_GROUP; cat`
 )
@@ -47,7 +48,8 @@ func (w *Workload) startTableClient() {
 			return client.FormatURL(w.recorder.history.Bucket, g.chooseKey(random))
 		}
 		for rows = rows[:len(rows)/2]; len(rows) < sheetRowCount; {
-			rows = append(rows, fmt.Sprintf("r%d.%d,s%d,%s,%s", jobCount, len(rows), random.IntN(4), chooseURL(false), chooseURL(true)))
+			name := fmt.Sprintf("r%d.%d", jobCount, len(rows))
+			rows = append(rows, fmt.Sprintf("%s,s%d,%s,%s", name, random.IntN(4), chooseURL(false), chooseURL(true)))
 		}
 		random.Shuffle(len(rows), func(i, j int) { rows[i], rows[j] = rows[j], rows[i] })
 		job := w.newJob(tableShapes[(jobCount+1)%len(tableShapes)])
@@ -64,7 +66,9 @@ func (w *Workload) startTableClient() {
 }
 
 func (job *Job) hasGroupOutput() bool {
-	return slices.ContainsFunc(job.Results, func(result *api.TaskResult) bool { return result.Group != nil && result.Output != "" })
+	return slices.ContainsFunc(job.Results, func(result *api.TaskResult) bool {
+		return result.Group != nil && result.Output != ""
+	})
 }
 
 // tableChecker checks one job with a table.
@@ -88,7 +92,8 @@ func (c *checker) checkTableJob(job *Job) (snapshot []Entry) {
 		if digest == "" {
 			snapshot = append(snapshot, Entry{key, Absent})
 		} else if index < 0 {
-			c.reportViolation(CheckSnapshot, "a row of job %s read bytes with MD5 %s from %s, which no client wrote", job.ID, digest, key)
+			c.reportViolation(CheckSnapshot, "a row of job %s read bytes with MD5 %s from %s, which no client wrote",
+				job.ID, digest, key)
 		} else {
 			snapshot = append(snapshot, Entry{key, ValueID(index + 1)})
 		}
@@ -115,8 +120,10 @@ func (t *tableChecker) checkTaskResults() error {
 	var failedCount int64
 	for number, result := range job.Results[:t.getTaskCount()] {
 		variables := result.Variables
-		actual := fmt.Sprint(result.Task, " ", variables["name"], ",", variables["set"], ",", variables["first"], ",", variables["second"], " ", variables["copy"])
-		expected := fmt.Sprintf("task-%05d %s %s", number, rows[number/len(copies.Values)], copies.Values[number%len(copies.Values)])
+		actual := fmt.Sprint(result.Task, " ", variables["name"], ",", variables["set"], ",",
+			variables["first"], ",", variables["second"], " ", variables["copy"])
+		expected := fmt.Sprintf("task-%05d %s %s",
+			number, rows[number/len(copies.Values)], copies.Values[number%len(copies.Values)])
 		if actual != expected {
 			return fmt.Errorf("result %d is that of %s, expected %s", number, actual, expected)
 		}
@@ -130,8 +137,10 @@ func (t *tableChecker) checkTaskResults() error {
 		t.recordAbsentKeys(t.parseKey(url), nil)
 	}
 	status := job.Status
-	actual := fmt.Sprint(status.InputCount, status.SucceededCount, status.FailedCount, status.State == api.JobSucceeded, status.Error)
-	if expected := fmt.Sprint(t.getTaskCount(), int64(t.getTaskCount())-failedCount, failedCount, failedCount == 0, ""); actual != expected {
+	actual := fmt.Sprint(status.InputCount, status.SucceededCount, status.FailedCount,
+		status.State == api.JobSucceeded, status.Error)
+	expected := fmt.Sprint(t.getTaskCount(), int64(t.getTaskCount())-failedCount, failedCount, failedCount == 0, "")
+	if actual != expected {
 		return fmt.Errorf("the status has the counts and the success %s, expected %s", actual, expected)
 	}
 	return nil
@@ -207,13 +216,18 @@ func (t *tableChecker) checkFinalOutputs() (err error) {
 	var urls []string
 	var concatenation string
 	for index, final := range finals {
-		successes := slices.DeleteFunc(slices.Clone(members[index]), func(result *api.TaskResult) bool { return result.Status != succeeded })
+		successes := slices.DeleteFunc(slices.Clone(members[index]), func(result *api.TaskResult) bool {
+			return result.Status != succeeded
+		})
 		mustRun := len(successes) == len(members[index]) || len(successes) > 0 && job.Spec.AllowPartial
-		if hasGroups && (final.Group == nil || *final.Group != values[index] || !mustRun && final.Error != nil && final.Error.Code != api.UpstreamFailed) {
+		hasValue := final.Group != nil && *final.Group == values[index]
+		hasOtherError := final.Error != nil && final.Error.Code != api.UpstreamFailed
+		if hasGroups && (!hasValue || hasOtherError) {
 			return fmt.Errorf("the result of group %s is %+v", values[index], final)
 		}
 		if mustRun != (final.Status == succeeded) {
-			return fmt.Errorf("%d of the %d tasks of final result %d succeeded, but it has the error %+v", len(successes), len(members[index]), index, final.Error)
+			return fmt.Errorf("%d of the %d tasks of final result %d succeeded, but it has the error %+v",
+				len(successes), len(members[index]), index, final.Error)
 		}
 		if !mustRun {
 			continue
@@ -232,7 +246,8 @@ func (t *tableChecker) checkFinalOutputs() (err error) {
 		}
 	}
 	if !slices.Equal(urls, job.Listing) || concatenation != job.Concatenation {
-		return fmt.Errorf("the output prefix holds %q and job cat printed %d bytes, expected %q and %d", job.Listing, len(job.Concatenation), urls, len(concatenation))
+		return fmt.Errorf("the output prefix holds %q and job cat printed %d bytes, expected %q and %d",
+			job.Listing, len(job.Concatenation), urls, len(concatenation))
 	}
 	return nil
 }

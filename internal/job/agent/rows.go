@@ -41,7 +41,8 @@ func (e *execution) openSharedObjects(objects []*metadatapb.PinnedObject) (files
 	hasManyObjects := len(objects) > maxRowMemoryFileCount
 	needsCopy := func(pinned *metadatapb.PinnedObject) bool {
 		source := pinned.Object.Blob
-		return e.needsSharedCopy(pinned) || hasManyObjects && source.GetSize() <= blob.MaxSmallSize && len(source.GetCopies()) > 0
+		isSmallCopy := source.GetSize() <= blob.MaxSmallSize && len(source.GetCopies()) > 0
+		return e.needsSharedCopy(pinned) || hasManyObjects && isSmallCopy
 	}
 	copies := make([]*sharedCopy, len(objects))
 	if slices.ContainsFunc(objects, needsCopy) {

@@ -1,7 +1,7 @@
 package agent
 
-// The regions of one large file are many concurrent tasks, and each would verify all of it beside its command. They read
-// through one page cache, so a check that began after a task needed it counts for that task too.
+// The regions of one large file are many concurrent tasks, and each would verify all of it beside its command. They
+// read through one page cache, so a check that began after a task needed it counts for that task too.
 // See journal/task-tables.md.
 
 import (

@@ -70,8 +70,8 @@ func GetResultRow(task *jobpb.Task) *jobpb.Row {
 	return &jobpb.Row{Variables: task.Row.Variables, Occurrence: task.Row.Occurrence, InputUrl: task.Row.InputUrl}
 }
 
-// DescribeRow returns the row's input and variables, for a provenance. Rows have the same description exactly if those are equal,
-// whatever their positions and the order of their columns.
+// DescribeRow returns the row's input and variables, for a provenance. Rows have the same description exactly if those
+// are equal, whatever their positions and the order of their columns.
 func DescribeRow(row *jobpb.Row) string {
 	description := make([]byte, 0, 128)
 	for _, assignment := range slices.Sorted(slices.Values(row.Variables)) {

@@ -21,7 +21,7 @@ import (
 const (
 	// A group whose rows exceed maxMembersSize scans the stage itself.
 	maxMembersSize = 2 << 20
-	// One scan collects the rows of groups up to maxGroupBatchSize. The next one starts when groupBatchOverlap tasks remain.
+	// One scan collects the rows of groups up to maxGroupBatchSize. They start when groupBatchOverlap tasks remain.
 	maxGroupBatchSize = 64 << 20
 	groupBatchOverlap = 256
 )
@@ -89,7 +89,8 @@ func (s *stageGroups) newTask(index int) *jobpb.Task {
 	}
 	switch {
 	case group.succeededCount == 0:
-		task.Failure = jobplan.NewFailure(api.UpstreamFailed, "not run, because all %d tasks of the group failed", group.failedCount)
+		task.Failure = jobplan.NewFailure(api.UpstreamFailed,
+			"not run, because all %d tasks of the group failed", group.failedCount)
 	case group.failedCount > 0 && !s.initial.Plan.AllowPartial:
 		task.Failure = jobplan.NewFailure(api.UpstreamFailed,
 			"not run, because %d of the group's tasks failed; --allow-partial reduces over the others", group.failedCount)
@@ -98,7 +99,9 @@ func (s *stageGroups) newTask(index int) *jobpb.Task {
 }
 
 // scanMembers visits the previous stage's rows that belong to a group.
-func (s *stageGroups) scanMembers(visit func(value string, row *metadatapb.TaskResult, variables []string) error) error {
+func (s *stageGroups) scanMembers(
+	visit func(value string, row *metadatapb.TaskResult, variables []string) error,
+) error {
 	plan, rowCount := s.initial.Plan, int64(0)
 	visitRow := func(row *metadatapb.TaskResult) error {
 		result, err := jobresult.DecodeResult(row)
@@ -116,14 +119,16 @@ func (s *stageGroups) scanMembers(visit func(value string, row *metadatapb.TaskR
 		}
 		return nil
 	}
-	err := s.objects.Metadata.ScanResults(s.ctx, plan.Id, s.stage-1, true, func(rows []*metadatapb.TaskResult) (err error) {
+	records := s.objects.Metadata
+	err := records.ScanResults(s.ctx, plan.Id, s.stage-1, true, func(rows []*metadatapb.TaskResult) (err error) {
 		for index := 0; index < len(rows) && err == nil; index++ {
 			rowCount, err = rowCount+1, visitRow(rows[index])
 		}
 		return err
 	})
 	if err == nil && rowCount != s.upstreamCount {
-		return fmt.Errorf("stage %d has %d result rows, expected %d: %w", s.stage-1, rowCount, s.upstreamCount, errResultsLost)
+		return fmt.Errorf("stage %d has %d result rows, expected %d: %w",
+			s.stage-1, rowCount, s.upstreamCount, errResultsLost)
 	}
 	return err
 }
@@ -134,7 +139,8 @@ func (s *stageGroups) listGroups() error {
 		index, isKnown := s.indexByValue[value]
 		if !isKnown {
 			value, index = strings.Clone(value), len(s.groups)
-			s.groups, s.indexByValue[value] = append(s.groups, taskGroup{value: value, variables: slices.Clone(variables)}), index
+			s.indexByValue[value] = index
+			s.groups = append(s.groups, taskGroup{value: value, variables: slices.Clone(variables)})
 		}
 		group := &s.groups[index]
 		if group.variables = jobplan.KeepSharedVariables(group.variables, variables); row.Failed {

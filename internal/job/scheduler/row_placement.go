@@ -43,7 +43,9 @@ func findRowHolders(task *jobpb.Task) (holders []rpc.NodeID, size int64) {
 	if len(holders) == 0 {
 		return nil, 0
 	}
-	slices.SortStableFunc(holders, func(first, second rpc.NodeID) int { return cmp.Compare(sizeByNode[second], sizeByNode[first]) })
+	slices.SortStableFunc(holders, func(first, second rpc.NodeID) int {
+		return cmp.Compare(sizeByNode[second], sizeByNode[first])
+	})
 	minSize := min(size/2+1, sizeByNode[holders[0]])
 	return slices.DeleteFunc(holders, func(id rpc.NodeID) bool { return sizeByNode[id] < minSize }), size
 }

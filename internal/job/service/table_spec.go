@@ -19,7 +19,7 @@ import (
 
 const maxGroupPatternSize = 1024
 
-// parseTable makes the distinct URLs of a sheet the job's inputs, so that they are expanded, authorized and pinned alike.
+// parseTable makes the distinct URLs of a sheet the job's inputs, which are expanded, authorized and pinned alike.
 func (p *parsedSpec) parseTable(spec *api.JobSpec) error {
 	switch {
 	case spec.Tasks == "" && len(spec.Each) == 0:

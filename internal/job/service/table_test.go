@@ -51,7 +51,10 @@ func TestTables(t *testing.T) {
 				sheet += `"` + strings.ReplaceAll(cell, `"`, `""`) + `","@a[1] $(b)*{c,d}.txt"` + "\n"
 				expected += "<" + cell + ">\nliteral\n"
 			}
-			require.Equal(f, expected, f.runJob(f.newTableSpec(sheet, mapPhase(`printf '<%s>\n' "$cell"; cat "$file"`))))
+			for _, prefix := range []string{"", "trap : EXIT; "} {
+				spec := f.newTableSpec(sheet+strings.Repeat(strings.TrimPrefix(sheet, "cell,file\n"), 9), mapPhase(prefix+`printf '<%s>\n' "$cell"; cat "$file"`))
+				require.Equal(f, strings.Repeat(expected, 10), f.runJob(spec))
+			}
 		},
 		"short tasks take the fast paths with empty stdin": func(f *fixture) {
 			contents, sheet := map[string]string{}, "name,file\n"
@@ -65,7 +68,15 @@ func TestTables(t *testing.T) {
 			f.putObjects(contents)
 			require.Equal(f, counts.String(), f.runJob(f.newTableSpec(sheet, mapPhase(`echo "$name$MOBULA_INPUT_FILE" $(wc -l < "$file")`))))
 			require.Equal(f, counts.String(), f.runJob(f.newTableSpec(sheet, mapPhase(`grep -c x "$file"`), mapPhase(`echo $name $(cat); test -s "$file"`))))
-			require.Equal(f, stdinCounts.String(), f.runJob(f.newTableSpec(sheet, mapPhase("wc -l"))))
+			require.Equal(f, counts.String(), f.runJob(f.newTableSpec(sheet, mapPhase(`trap : EXIT; echo "$(printenv name) $(cat - "$file" | wc -l)"`))))
+			for _, command := range []string{"wc -l", "trap : EXIT; wc -l", "zcat -f | grep -c x"} {
+				require.Equal(f, stdinCounts.String(), f.runJob(f.newTableSpec(sheet, mapPhase(command))))
+			}
+			f.putObjects(map[string]string{"large": large})
+			for command, expected := range map[string]string{"zcat -f | grep -c a": "0\n", `zcat -f "$file" | grep -c a`: "131072\n"} {
+				spec := f.newTableSpec("file\n"+strings.Repeat("@large\n", 8), mapPhase(command))
+				require.Equal(f, strings.Repeat(expected, 8), f.runJob(spec))
+			}
 		},
 		"directories": func(f *fixture) {
 			contents := map[string]string{"q/a/1.sf": "a", "q/b/1.sf": "b", "q/b/.2.sf": "", "q/b/other": ""}

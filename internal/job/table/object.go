@@ -82,7 +82,9 @@ func SweepKeys(ctx context.Context, records *metadata.Client, cutoff time.Time) 
 }
 
 // GetPinnedObject returns the version of the plan's table. It fails with ErrUnusable if the snapshot lacks it.
-func GetPinnedObject(ctx context.Context, records *metadata.Client, plan *jobpb.Plan) (*metadatapb.PinnedObject, error) {
+func GetPinnedObject(
+	ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
+) (*metadatapb.PinnedObject, error) {
 	key := jobplan.NewNamedKey(plan, plan.Table.BucketId, plan.Table.Key)
 	pinned, err := jobplan.GetPinnedObjects(ctx, records, plan, key)
 	if err != nil {
