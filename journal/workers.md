@@ -1,0 +1,40 @@
+# Workers
+
+## The problem
+
+A Python task that imports numpy is 99% start-up, so a job of small inputs ran no faster than `xargs`. Persistent processes cannot help: they restart a program from a snapshot before its constructors, and Python forks, loads libraries and starts threads. `--worker` lets the program keep its state, and the sandbox must then keep tasks apart without a process boundary.
+
+## One execution for the worker's life
+
+| Design | Why, or why not |
+| --- | --- |
+| A resident, like a persistent process | It is not traced, so it may not fork, and no crash of a child would be seen |
+| New calls of the driver to start and to finish a command | It repeats the choice between a plain pipeline and bash, and the messages of each |
+| **An ordinary execution whose `Wait` serves requests** | Chosen. Bash's checks, tracing, limits and the cleanup are those of any task. The driver gained two methods |
+
+## What keeps tasks apart
+
+- **Paths.** The first plan was one symbolic link for each task, to the usual `/input` and `/output`. A thread that had resolved its path, or changed into the directory, would then write into the next task's output. So each task has a real output directory, and `/output` is read-only. The input keeps the link, because a cache by path would otherwise answer for the wrong file. It gets a new inode, unlike the input of other short tasks, which a kept descriptor would follow.
+- **Open outputs.** A scan of `/proc/*/fd` costs a call for each descriptor, and misses mappings and descriptors in transit. The kernel refuses a read lease while anything can write to a file, in one call. The seccomp filter forbids leases, and admits the runner's by the key of its ptrace calls.
+- **Named files.** The node walks a finished task's output directory, perhaps as root, which is safe only if nothing changes it. Stopping the worker costs a ptrace round for each thread. The runner instead moves each file into new directories that the worker cannot reach.
+- **Whose line is it?** A line that follows an answer may arrive during the next task. Asking whether the next line is still unread loses the race against the worker's `read`. Running the task again in a new worker costs a second start for each stray line. An edge-triggered epoll instance on both pipes, on which nothing waits, lists their events in order, for two calls a task.
+- **Leaks.** A limit that a used worker exceeds may be the sum of earlier tasks. The task runs again in a new worker, so its result depends on itself alone. One that is too large by itself runs twice.
+- **Damaged inputs.** The filter that shows reads stops each `close` and `lseek`, and cannot be added to a running process or removed. Always having it would cost about as much as a short task. `PTRACE_SYSCALL` on demand would stop every call twice. So a worker is replaced to gain the filter, and again when the stops have cost as much as a start.
+- **An answer that is not flushed** would wait for the timeout, by default a day. `PYTHONUNBUFFERED` helps one language and doubles its writes. The runner closes stdin when all threads are blocked and one reads it. A wrong finding costs a start and fails nothing.
+
+## How many to start
+
+A node sees only a quarter of a second of a job's queue. So it starts four workers, and more once the queue's work or the job's age on the node exceeds a start. This is the rule of ski rental: it loses at most about one start's time.
+The bound is in admission. Waiting for a sandbox instead would hold a core's charge, and look like a straggler.
+
+A failure before the first line is read cannot depend on the input, so a node gives up after a few. A worker that reads each task and then dies is started for each, at the cost of `--map`: its inputs could be the cause.
+
+## What went wrong
+
+The first run on a cluster had three cores, which a write load saturated. After ten minutes 2,108 of 20,000 tasks had ended, and new workers were still starting. Three causes of restarts were found:
+
+- A starting worker's task looks like a straggler and runs elsewhere, and the revocation killed the worker. A revoked task now keeps its worker for two starts' time. This one was found by reading the code.
+- 115 workers were taken for ones that do not flush. The starved runner made two checks without reading the answer that was waiting.
+- A task of a batch was void after 1 s, which a starved one exceeds. The bound is now 5 s.
+
+In that state few tasks were short enough for batches. A profile of the runner had 39% in ext4's search for a free inode, for each task's directory, file and disk probe, and 8% in listing `/proc`. Short tasks now keep their outputs on a tmpfs also when they run alone, the probe creates no file for them, and the list of processes is kept until the tracer reports an event.
