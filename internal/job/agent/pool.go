@@ -130,7 +130,7 @@ func (a *Agent) newSandboxSpec(j *jobState, key sandboxKey) (sandbox.Spec, error
 	assets, err := a.getAssets(j)
 	return sandbox.Spec{
 		JobID: j.plan.Id, Root: root, Assets: assets, Environment: j.plan.Environment, HasTerminal: j.shell != nil,
-		AllowsDamagedInputs: j.plan.AllowDamagedInputs, Limits: key.limits, Worker: key.worker != nil,
+		AllowsDamagedInputs: j.plan.AllowDamagedInputs, Limits: key.limits, IsWorker: key.worker != nil,
 	}, err
 }
 

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"path"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -15,7 +16,10 @@ import (
 func (s *Sandbox) listInputFiles(request *sandboxpb.Request, task Task) (files []File, failure *api.TaskError) {
 	if task.Input != nil {
 		files, failure = normalizeNames(append([]File{*task.Input}, task.Sidecars...))
-		s.spec.Worker.adaptNames(files)
+		// JSON cannot hold what normalizeNames has left of a character.
+		for index := 0; s.spec.IsWorker && index < len(files); index++ {
+			files[index].Name = strings.ToValidUTF8(files[index].Name, "")
+		}
 	}
 	if failure == nil && len(task.RowFiles) > 0 {
 		files = append(files, task.RowFiles...)

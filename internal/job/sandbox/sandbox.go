@@ -65,8 +65,8 @@ type Spec struct {
 	AllowsDamagedInputs bool
 	// HasTerminal adds /dev/tty, for a Shell with a terminal.
 	HasTerminal bool
-	// Worker is set if the command is a worker. All tasks then have the same Command, and no Stdin or Shell.
-	Worker WorkerMode
+	// IsWorker is set if the command is a worker. All tasks then have the same Command, and no Stdin or Shell.
+	IsWorker bool
 	// keepsPriority omits SCHED_IDLE.
 	keepsPriority bool
 }
@@ -234,7 +234,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		}
 		request.Command, runner.command = []byte(task.Command), task.Command
 	}
-	request.IsWorker, runner.onWorkerStart = bool(s.spec.Worker) && !request.IsInit, task.OnWorkerStart
+	request.IsWorker, runner.onWorkerStart = s.spec.IsWorker && !request.IsInit, task.OnWorkerStart
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
 	}

@@ -43,7 +43,7 @@ type testWorker struct {
 
 func (f *fixture) newWorker(spec Spec) *testWorker {
 	w := &testWorker{command: workerCommand}
-	spec.Worker = true
+	spec.IsWorker = true
 	spec.Assets = append(spec.Assets, File{Name: "worker.py", Data: []byte(scriptedWorker)})
 	w.testSandbox = f.newSandbox(spec)
 	w.requirePrograms("python3")
@@ -117,6 +117,10 @@ output = json.dumps([task, open(task["input_file"]).read(), open("init.txt").rea
 			[]any{content, prepared, listed, stalePaths})
 		require.Equal(t, "note "+line.ID+"\n", string(result.Stderr))
 		require.Equal(t, map[string]string{}, line.Variables)
+	}
+	cutName := File{Name: strings.Repeat("é", 200), Data: textInput.Data}
+	for _, run := range workerRuns {
+		require.Equal(t, textInput.Data, run(w, `output = open(task["input_file"]).read()`, cutName).Stdout)
 	}
 	require.Equal(t, 1, w.startCount)
 }

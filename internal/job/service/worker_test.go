@@ -116,6 +116,16 @@ func TestWorkers(t *testing.T) {
 			require.Equal(f, "first /input/note 1 None\nfirst /input/note 2 None\nsecond é \" 1 None\nsecond é \" 2 None\n",
 				f.runJob(spec))
 		},
+		"retry with another limit": func(f *fixture) {
+			expected := f.putLines(3)
+			spec := f.newSpec(workerPhase("", `time.sleep(1)`))
+			spec.Limits.TimeoutSeconds = 0.5
+			failed, _ := f.runToEnd(spec, api.JobFailed)
+			id, err := f.jobs.RetryJob(f.Context(), f.user, failed.ID, &api.RetryRequest{Limits: api.Limits{TimeoutSeconds: 600}})
+			require.NoError(f, err)
+			f.waitForEnd(id, api.JobSucceeded)
+			require.Equal(f, expected, f.readOutputs(id))
+		},
 		"reuse, and more memory": func(f *fixture) {
 			expected := f.putLines(3)
 			spec := f.newSpec(workerPhase(`model = b"x" * (100 << 20); time.sleep(0.3)`, "pass"))

@@ -2,22 +2,11 @@ package sandbox
 
 import (
 	"context"
-	"strings"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
 // This is the node's side of a sandbox whose command is a worker. See worker.go for the runner's.
-
-// WorkerMode says whether a sandbox's command is a worker.
-type WorkerMode bool
-
-// adaptNames removes what normalizeNames has left of a character, since JSON cannot hold it.
-func (isWorker WorkerMode) adaptNames(files []File) {
-	for index := 0; bool(isWorker) && index < len(files); index++ {
-		files[index].Name = strings.ToValidUTF8(files[index].Name, "")
-	}
-}
 
 // HasWorker reports whether a worker waits for the next task. It must not be called during a task.
 func (s *Sandbox) HasWorker() bool { return s.runner != nil && s.runner.lastReply.GetHasWorker() }
