@@ -77,6 +77,9 @@ type NodeStatus struct {
 	Address string   `json:"address"`
 	Roles   []string `json:"roles"`
 	Rack    string   `json:"rack,omitempty"`
+	// Slow is set if the node is live and avoided. SlowCause is then "delayed", "disk", "flapping", "late_ticks" or SlowRecently.
+	Slow      bool   `json:"slow"`
+	SlowCause string `json:"slow_cause,omitempty"`
 	// MaintenanceUntil is set while the node is in maintenance.
 	MaintenanceUntil time.Time `json:"maintenance_until,omitzero"`
 	// Version is the build of the node's last start.

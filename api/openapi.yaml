@@ -1313,6 +1313,8 @@ components:
         live: {type: boolean}
         down_seconds: {type: integer}
         rack: {type: string}
+        slow: {type: boolean, description: The node is live and avoided.}
+        slow_cause: {type: string, enum: [delayed, disk, flapping, late_ticks, recent]}
         maintenance_until: {type: string, format: date-time, description: Set while the node is in maintenance.}
         version: {type: string, description: The build of the node's last start.}
         task_state: {type: string, enum: [accepted, finishing, cordoned, no-sandbox], description: Absent if the node is not meant to run tasks.}

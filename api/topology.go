@@ -145,3 +145,9 @@ type FinalizeRequest struct {
 	// Force ignores the pending nodes that are down. They need the new binary to join again.
 	Force bool `json:"force,omitempty"`
 }
+
+// SlowRecently is the NodeStatus.SlowCause of a node that is still avoided after its cause has ended.
+const SlowRecently = "recent"
+
+// SlowGatewayHeader in a response asks the client to prefer another gateway until this one is ready again.
+const SlowGatewayHeader = "X-Amz-Mobula-Slow-Gateway"

@@ -87,7 +87,9 @@ func (r *retrier) send(ctx context.Context, outgoing *request) (*http.Response, 
 		r.invocationID = cryptorand.Text()
 	}
 	response, err := r.sendAttempt(ctx, outgoing)
-	if err == nil && r.endpoint.failedAt.Load() != 0 {
+	if err == nil && response.Header[api.SlowGatewayHeader] != nil {
+		r.endpoint.failedAt.Store(readClock())
+	} else if err == nil && r.endpoint.failedAt.Load() != 0 {
 		r.endpoint.failedAt.Store(0)
 	}
 	return response, err

@@ -7,6 +7,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} does not answer scrapes"}
+      - alert: MobulaNodeSlow
+        expr: max by (node) (max_over_time(mobula_node_slow[1m])) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.node }} is far slower than its peers, or flaps"}
       - alert: MobulaSiteUnreachable
         expr: min by (site) (mobula_site_reachable) == 0
         for: 30s

@@ -47,7 +47,7 @@ func (c *Client) makeSources(blob *blobpb.Blob) []source {
 
 func (s *source) getRank(transport *rpc.Transport) int {
 	rank := int(s.distance)
-	if s.isSlow.Load() {
+	if s.isSlow.Load() || transport.IsSlow(rpc.NodeID(s.copy.Node)) {
 		rank += slowPenalty
 	}
 	if transport.IsSuspect(rpc.NodeID(s.copy.Node)) {

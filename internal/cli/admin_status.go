@@ -65,6 +65,9 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 	printRow(table, "NODE", "SITE", "ROLES", "STATE", "LIVE", "REPLICAS", "FREE", "COPIES", "TASKS", "RACK", "VERSION")
 	for _, node := range status.Nodes {
 		live, storage := formatYesNo(node.Live), []any{"-", "-", "-"}
+		if node.Slow {
+			live += " (slow: " + node.SlowCause + ")"
+		}
 		if node.DownSeconds > 0 {
 			live += fmt.Sprintf(" (%v)", time.Duration(node.DownSeconds)*time.Second)
 		}

@@ -43,6 +43,8 @@ type heartbeatSender struct {
 	sendMutex     sync.Mutex
 	statusSources []func(*clusterpb.NodeStatus)
 	leaving       bool
+	// delays run from the time at which a heartbeat was due to its first response: the node's stalls and its link.
+	delays LatencyWindow
 
 	mutex    sync.Mutex
 	selector sourceSelector
@@ -65,7 +67,7 @@ func (m *Member) Leave() {
 	m.heartbeats.sendMutex.Unlock()
 	ctx, cancel := context.WithTimeout(m.ctx, leaveTimeout)
 	defer cancel()
-	responses, count := m.sendHeartbeats(1)
+	responses, count := m.sendHeartbeats(1, time.Now())
 	for range count {
 		select {
 		case <-responses:
@@ -89,13 +91,15 @@ func (m *Member) computeAlignedDelay(interval time.Duration) time.Duration {
 }
 
 func (m *Member) runHeartbeats() {
-	for {
+	for dueTime := time.Now(); ; {
 		intervalFactor := min(m.computeScaleFactor(nodesPerIntervalFactor), maxIntervalFactor)
-		m.sendHeartbeats(uint32(intervalFactor))
+		m.sendHeartbeats(uint32(intervalFactor), dueTime)
+		dueTime = time.Now().Add(m.computeAlignedDelay(heartbeatInterval * intervalFactor))
 		select {
-		case <-time.After(m.computeAlignedDelay(heartbeatInterval * intervalFactor)):
+		case <-time.After(time.Until(dueTime)):
 			m.updateSelector((*sourceSelector).advanceRound)
 		case <-m.heartbeats.wake:
+			dueTime = time.Now()
 		case <-m.ctx.Done():
 			return
 		}
@@ -103,7 +107,7 @@ func (m *Member) runHeartbeats() {
 }
 
 // sendHeartbeats starts count calls, each of which sends to completions when it ends.
-func (m *Member) sendHeartbeats(intervalFactor uint32) (completions <-chan struct{}, count int) {
+func (m *Member) sendHeartbeats(intervalFactor uint32, dueTime time.Time) (completions <-chan struct{}, count int) {
 	sender := &m.heartbeats
 	sender.sendMutex.Lock()
 	defer sender.sendMutex.Unlock()
@@ -111,6 +115,7 @@ func (m *Member) sendHeartbeats(intervalFactor uint32) (completions <-chan struc
 	heartbeat := &clusterpb.Heartbeat{Leaving: sender.leaving, IntervalFactor: intervalFactor}
 	if m.isIdentityRegistered(clusterMap) {
 		heartbeat.Status = &clusterpb.NodeStatus{Node: uint32(m.id), Incarnation: m.incarnation}
+		heartbeat.Status.HeartbeatDelayMilliseconds = sender.delays.GetMilliseconds()
 		for _, fill := range sender.statusSources {
 			fill(heartbeat.Status)
 		}
@@ -121,9 +126,11 @@ func (m *Member) sendHeartbeats(intervalFactor uint32) (completions <-chan struc
 		targets = selector.listTargets()
 	})
 	done := make(chan struct{}, len(targets))
+	recordDelay := sync.OnceFunc(func() { sender.delays.RecordSince(dueTime) })
 	for _, replica := range targets {
 		heartbeatMethod.Start(m.transport, replica, heartbeat, func(response *clusterpb.HeartbeatResponse, err error) {
 			if err == nil {
+				recordDelay()
 				m.updateSelector(func(selector *sourceSelector) { selector.recordResponse(replica, response.MapVersion) })
 			}
 			done <- struct{}{}

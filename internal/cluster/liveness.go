@@ -15,13 +15,15 @@ type liveness struct {
 	downSince time.Time
 	// status is the last heartbeat, or nil.
 	status *clusterpb.NodeStatus
+	// slowness is set only in a tracker's merged table and its copies.
+	slowness clusterpb.Slowness
 }
 
 // applyLivenessDelta updates the nodes that delta names. It reports whether a node's liveness or incarnation changed.
 func applyLivenessDelta(nodes map[rpc.NodeID]liveness, delta *clusterpb.LivenessDelta, now time.Time) (changed bool) {
 	for _, entry := range delta.GetEntries() {
 		id := rpc.NodeID(entry.Node)
-		previous, next := nodes[id], liveness{live: entry.Live, status: entry.Status}
+		previous, next := nodes[id], liveness{live: entry.Live, status: entry.Status, slowness: entry.Slowness}
 		if !next.live {
 			next.downSince = now.Add(-time.Duration(entry.DownMilliseconds) * time.Millisecond)
 		}
@@ -37,10 +39,20 @@ func applyLivenessDelta(nodes map[rpc.NodeID]liveness, delta *clusterpb.Liveness
 // isUrgentChange reports whether a change ends a long poll. Other changes travel with the next response.
 func isUrgentChange(previous, next liveness) bool {
 	return previous.live != next.live || previous.status.GetIncarnation() != next.status.GetIncarnation() ||
-		previous.isStoreLive() != next.isStoreLive()
+		previous.isStoreLive() != next.isStoreLive() || previous.slowness != next.slowness
 }
 
 func (l liveness) isStoreLive() bool { return l.live && l.status.GetStoreProblem() == "" }
+
+// GetSlowness says why a node is avoided. Like IsLive it is a hint.
+func (m *Member) GetSlowness(node rpc.NodeID) clusterpb.Slowness {
+	return m.view.Load().nodes[node].slowness
+}
+
+// IsSlow reports whether a node should be used only if no other can be.
+func (m *Member) IsSlow(node rpc.NodeID) bool { return m.view.Load().nodes[node].isSlow() }
+
+func (l liveness) isSlow() bool { return l.slowness != clusterpb.Slowness_SLOWNESS_NONE }
 
 // IsStoreLive is IsLive for a node's copies: it is also false while the node's disk fails.
 func (m *Member) IsStoreLive(node rpc.NodeID) bool { return m.view.Load().nodes[node].isStoreLive() }
@@ -84,7 +96,7 @@ func (t *livenessTable) set(id rpc.NodeID, next liveness) {
 	if entry != nil && next.status == nil {
 		next.status = entry.status
 	}
-	if entry != nil && entry.live == next.live && isSameStatus(entry.status, next.status) {
+	if entry != nil && entry.live == next.live && entry.slowness == next.slowness && isSameStatus(entry.status, next.status) {
 		return
 	}
 	t.version++
@@ -117,7 +129,7 @@ func (t *livenessTable) buildDelta(cursor *clusterpb.LivenessCursor, urgentOnly 
 		if entry.version <= since || urgentOnly && entry.urgentVersion <= since {
 			continue
 		}
-		encoded := &clusterpb.LivenessEntry{Node: uint32(id), Live: entry.live, Status: entry.status}
+		encoded := &clusterpb.LivenessEntry{Node: uint32(id), Live: entry.live, Status: entry.status, Slowness: entry.slowness}
 		if !entry.live {
 			encoded.DownMilliseconds = uint64(max(0, now.Sub(entry.downSince).Milliseconds()))
 		}

@@ -255,7 +255,11 @@ func (m *Member) applyDeltas(mapDelta *clusterpb.MapDelta, livenessDelta *cluste
 // storeView gives the transport the changed addresses before any reader can see their nodes.
 func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID]liveness) {
 	next := &view{clusterMap: clusterMap, nodes: nodes, reachableSites: map[string]bool{}}
+	var slowNodes []rpc.NodeID
 	for id, node := range clusterMap.nodes {
+		if nodes[id].isSlow() {
+			slowNodes = append(slowNodes, id)
+		}
 		if known := previous.clusterMap.nodes[id]; known != node {
 			m.setPeer(node)
 			// The process at the earlier address may still run, and must receive no more copies.
@@ -267,6 +271,7 @@ func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID
 			next.reachableSites[node.Site] = true
 		}
 	}
+	m.transport.SetSlowNodes(slowNodes)
 	next.placement = buildPlacement(previous.placement, clusterMap, nodes, m.self)
 	m.updateHistory(clusterMap)
 	m.view.Store(next)

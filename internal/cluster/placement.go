@@ -52,10 +52,10 @@ type placement struct {
 
 // target is the state of the node with the same index in copysets.nodes.
 type target struct {
-	id              rpc.NodeID
-	live            bool
-	isInMaintenance bool
-	freeBytes       int64
+	id                      rpc.NodeID
+	live                    bool
+	isInMaintenance, isSlow bool
+	freeBytes               int64
 	// extraCopyBytes is the part of freeBytes that extra copies may take.
 	extraCopyBytes int64
 	// weight is 1 for the average node of a site.
@@ -90,7 +90,7 @@ func (p *placement) buildTargets() []target {
 		taskCount := float64(state.status.GetRunningTaskCount()) + float64(state.status.GetQueuedTaskCount())
 		load := min(1, taskCount/(saturatedTasksPerCore*max(1, float64(node.TaskMillicores)/1000)))
 		targets[index] = target{id: rpc.NodeID(node.Id), live: state.isStoreLive(), freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
-		targets[index].isInMaintenance = node.IsInMaintenance()
+		targets[index].isInMaintenance, targets[index].isSlow = node.IsInMaintenance(), state.isSlow()
 		targets[index].extraCopyBytes = ComputeExtraCopySpace(state.status)
 	}
 	for siteIndex, site := range p.getCopysets().sites {
@@ -190,23 +190,29 @@ func (p *placement) chooseNodes(request PlacementRequest, isSuspect func(rpc.Nod
 	return c.added, nil
 }
 
-// selectNode widens the choice from preferred to the site, then to the racks and the machines that already have a
+// selectNode widens the choice from preferred to the site, to slow nodes, to the racks and the machines that already have a
 // copy, and then to nodes that are suspect or in maintenance. It returns -1 if none is eligible.
 func (c *chooser) selectNode(preferred, siteNodes []int32, siteHasCopy bool) int32 {
-	separation := SameMachine
+	separation, avoidsSlow := SameMachine, true
 	if siteHasCopy {
 		separation = Separate
 	}
 	accepts := func(index int32) bool {
-		isTrusted := c.isEligible(index) && !c.targets[index].isInMaintenance && !c.isSuspect(c.targets[index].id)
+		node := &c.targets[index]
+		if node.isInMaintenance || node.isSlow && avoidsSlow {
+			return false
+		}
+		isTrusted := c.isEligible(index) && !c.isSuspect(node.id)
 		return isTrusted && (separation == SameMachine || c.findLeastSeparation(index) >= separation)
 	}
 	for ; separation >= SameMachine; separation-- {
-		if index := c.rotation.findNext(preferred, accepts); index >= 0 {
-			return index
-		}
-		if index := c.rotation.findNext(siteNodes, accepts); index >= 0 {
-			return index
+		for _, avoidsSlow = range []bool{true, false} {
+			if index := c.rotation.findNext(preferred, accepts); index >= 0 {
+				return index
+			}
+			if index := c.rotation.findNext(siteNodes, accepts); index >= 0 {
+				return index
+			}
 		}
 	}
 	return c.rotation.findNext(siteNodes, c.isEligible)

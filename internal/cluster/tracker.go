@@ -30,7 +30,8 @@ type tracker struct {
 	// reports are the other trackers' direct tables.
 	reports []*peerReport
 	// merged is the union of direct and the current reports. Members follow it.
-	merged *livenessTable
+	merged    *livenessTable
+	slowNodes slowNodeDetector
 }
 
 type peerReport struct {
@@ -98,6 +99,7 @@ func (t *tracker) advanceTick(nodes []*clusterpb.Node, now time.Time) {
 			}
 		}
 	}
+	t.slowNodes.advance(nodes, t.merged, t.tick)
 	for id := range t.merged.entries {
 		t.mergeNode(id, now)
 	}
@@ -114,7 +116,7 @@ func (t *tracker) advanceTick(nodes []*clusterpb.Node, now time.Time) {
 			if merged := t.merged.entries[id]; merged.live {
 				t.direct.set(id, down)
 			} else {
-				t.direct.set(id, merged.liveness)
+				t.direct.set(id, liveness{downSince: merged.downSince, status: merged.status})
 			}
 		}
 	}
@@ -140,6 +142,7 @@ func (t *tracker) mergeNode(id rpc.NodeID, now time.Time) {
 		}
 	}
 	if known {
+		best.slowness = t.slowNodes.getSlowness(id, best)
 		t.merged.set(id, best)
 	}
 }

@@ -27,11 +27,14 @@ const (
 	rankLeaseHolder = -1
 )
 
-// computeDistance treats a suspect replica as unavailable.
+// computeDistance treats a suspect replica as unavailable, and a slow one as remote.
 func computeDistance(transport *rpc.Transport, replica rpc.NodeID) rpc.Distance {
 	distance := transport.GetDistance(replica)
 	if distance != rpc.SameNode && transport.IsSuspect(replica) {
 		return rpc.Unavailable
+	}
+	if distance == rpc.SameSite && transport.IsSlow(replica) {
+		return rpc.OtherSite
 	}
 	return distance
 }

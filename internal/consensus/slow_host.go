@@ -35,8 +35,9 @@ const (
 
 var lateTickCount = counter.Get("raft_late_ticks")
 
-// hostHealth belongs to the event loop, apart from syncStartTime.
+// hostHealth belongs to the event loop, apart from its atomic fields.
 type hostHealth struct {
+	isDeclaredSlow atomic.Bool
 	// syncStartTime is nil between syncs.
 	syncStartTime atomic.Pointer[time.Time]
 	// lateTicks has a bit for each recent tick.
@@ -95,14 +96,21 @@ func (l *eventLoop) tickHealth(dueTime time.Time) {
 		l.host.config.Logger.Warn("node is slower than its peers, and hands over its leaderships and leases",
 			"late_tick_count", l.countLateTicks(), "hold_down", l.slowHoldDown.duration)
 	}
+	l.isDeclaredSlow.Store(l.slowHoldDown.isActive(l.now))
 }
 
 func (l *eventLoop) receiveHealth(from rpc.NodeID, packet *consensuspb.Packet) {
 	l.peerHealth[from] = peerHealth{packet.LateTickCount, packet.IsSlow, l.now + siteSilenceTimeout}
 }
 
-// isHostSlow is false for a peer that has been silent.
+// HasLateTicks reports whether the host has declared itself slow.
+func (h *Host) HasLateTicks() bool { return h.loop.isDeclaredSlow.Load() }
+
+// isHostSlow also holds for a host that the cluster has found slow.
 func (l *eventLoop) isHostSlow(id rpc.NodeID) bool {
+	if l.host.config.Transport.IsSlow(id) {
+		return true
+	}
 	if id == l.host.self.ID {
 		return l.slowHoldDown.isActive(l.now)
 	}

@@ -11,7 +11,8 @@ import (
 )
 
 // ChooseScheduler spreads jobs over the live schedulers by rendezvous hashing, and
-// prefers those in preferredSite. It returns 0 if no scheduler but excluded is live.
+// prefers those that are not slow, and then those in preferredSite.
+// It returns 0 if no scheduler but excluded is live.
 func ChooseScheduler(member *cluster.Member, jobID, preferredSite string, excluded ...rpc.NodeID) rpc.NodeID {
 	var chosen rpc.NodeID
 	var highestScore uint64
@@ -21,8 +22,11 @@ func ChooseScheduler(member *cluster.Member, jobID, preferredSite string, exclud
 			continue
 		}
 		// The multiplication removes the CRC's linearity, which would correlate the scores of different nodes.
-		score := checksum.Compute(binary.BigEndian.AppendUint32([]byte(jobID), node.Id)) * 0x9e3779b97f4a7c15 >> 1
+		score := checksum.Compute(binary.BigEndian.AppendUint32([]byte(jobID), node.Id)) * 0x9e3779b97f4a7c15 >> 2
 		if node.Site == preferredSite {
+			score |= 1 << 62
+		}
+		if !member.IsSlow(id) {
 			score |= 1 << 63
 		}
 		if score >= highestScore {

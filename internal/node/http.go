@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	publicapi "github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
@@ -81,6 +82,9 @@ func (n *Node) startGateway() error {
 		if n.isStopping.Load() {
 			// Closing an idle connection instead would race with the client's next request.
 			response.Header().Set("Connection", "close")
+		}
+		if n.shedsClients() {
+			response.Header().Set(publicapi.SlowGatewayHeader, "true")
 		}
 		switch path := request.URL.Path; {
 		case s3Handler.IsAPICall(request):
@@ -175,6 +179,8 @@ func (n *Node) writeReadiness(response http.ResponseWriter, request *http.Reques
 	readiness, status := Readiness{Ready: true, LiveNodes: []string{}}, http.StatusOK
 	if err := n.checkReadable(ctx, withReplicas); err != nil {
 		readiness.Ready, readiness.Reason, status = false, err.Error(), http.StatusServiceUnavailable
+	} else if !withReplicas && n.shedsClients() {
+		readiness.Ready, readiness.Reason, status = false, "the gateway is far slower than the others of its site", http.StatusServiceUnavailable
 	} else if err := n.checkWritable(); err != nil {
 		readiness.Reason = err.Error()
 	} else {

@@ -88,7 +88,7 @@ func (n *Node) startMetadata() error {
 
 // runMetadataRole starts the role again after an error of the disk. After each attempt, report receives the error that must stop the node, or nil.
 func (n *Node) runMetadataRole(ctx context.Context, report func(error)) error {
-	disk, probationPeriod := n.newTimedFS("raft"), minDiskProbationPeriod
+	disk, probationPeriod := n.newTimedFS("raft", &n.raftSyncs), minDiskProbationPeriod
 	// The other roles continue for as long as a restart would not help.
 	stopNode := func(cause error) {
 		if n.waitForMetadataDisk(ctx, disk, exitProbationPeriod) {

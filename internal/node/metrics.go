@@ -125,6 +125,9 @@ func (n *Node) collectCluster(w metricWriter) {
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
 		if n.Member.IsLive(rpc.NodeID(node.Id)) {
 			liveCounts[node.Site]++
+			if n.Member.IsSlow(rpc.NodeID(node.Id)) {
+				w.writeGauge("mobula_node_slow", "1 for each node that is avoided because it is slow or flaps.", 1, "node", node.Name, "site", node.Site)
+			}
 		} else if node.State != clusterpb.NodeState_NODE_STATE_REMOVED {
 			downCounts[node.Site]++
 		}

@@ -62,8 +62,9 @@ type Node struct {
 	jobScheduler  *scheduler.Scheduler
 	countUploads  func() int
 	// stopTaskRetries is nil unless the set-up of tasks failed at the start.
-	stopTaskRetries func()
-	garbageBacklog  backlogCache
+	stopTaskRetries      func()
+	garbageBacklog       backlogCache
+	raftSyncs, blobSyncs cluster.LatencyWindow
 	// isStopping is set when Close begins.
 	isStopping atomic.Bool
 
@@ -250,6 +251,7 @@ func (n *Node) startScheduler() error {
 func (n *Node) joinCluster() error {
 	monitor.ServeCounters(n.transport, n.getAppliedIndexes)
 	n.runListener("RPC", func() error { return n.transport.Serve(n.config.Listener) })
+	n.Member.AddStatusSource(n.fillLatencies)
 	n.Member.Start()
 	n.addCloser(n.waitForUploads)
 	n.addCloser(n.Member.Leave)

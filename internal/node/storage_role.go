@@ -19,7 +19,7 @@ func (n *Node) openStore() (err error) {
 		return nil
 	}
 	n.Store, err = blob.OpenStore(blob.Config{
-		FS: n.newTimedFS("blob"), Directory: n.getDataPath(blobDirectoryName), CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
+		FS: n.newTimedFS("blob", &n.blobSyncs), Directory: n.getDataPath(blobDirectoryName), CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the blob store: %w", err)

@@ -1,5 +1,7 @@
 package rpc
 
+import "slices"
+
 // Distance orders nodes by the cost of a call to them; lower is nearer.
 type Distance uint8
 
@@ -25,4 +27,18 @@ func (t *Transport) GetDistance(id NodeID) Distance {
 	default:
 		return OtherSite
 	}
+}
+
+// SetSlowNodes replaces the nodes for which IsSlow holds.
+func (t *Transport) SetSlowNodes(ids []NodeID) {
+	slices.Sort(ids)
+	t.slowNodes.Store(&ids)
+}
+
+// IsSlow reports whether the cluster has found id, which may be this node, far slower than its peers.
+func (t *Transport) IsSlow(id NodeID) (isSlow bool) {
+	if ids := t.slowNodes.Load(); ids != nil {
+		_, isSlow = slices.BinarySearch(*ids, id)
+	}
+	return isSlow
 }

@@ -23,6 +23,67 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Slowness says why a live node is avoided.
+type Slowness int32
+
+const (
+	Slowness_SLOWNESS_NONE     Slowness = 0
+	Slowness_SLOWNESS_DELAYED  Slowness = 1
+	Slowness_SLOWNESS_DISK     Slowness = 2
+	Slowness_SLOWNESS_FLAPPING Slowness = 3
+	// The cause has ended, and the hold-down has not.
+	Slowness_SLOWNESS_RECENT Slowness = 4
+	// NodeStatus.has_late_ticks, which has a hold-down of its own.
+	Slowness_SLOWNESS_LATE_TICKS Slowness = 5
+)
+
+// Enum value maps for Slowness.
+var (
+	Slowness_name = map[int32]string{
+		0: "SLOWNESS_NONE",
+		1: "SLOWNESS_DELAYED",
+		2: "SLOWNESS_DISK",
+		3: "SLOWNESS_FLAPPING",
+		4: "SLOWNESS_RECENT",
+		5: "SLOWNESS_LATE_TICKS",
+	}
+	Slowness_value = map[string]int32{
+		"SLOWNESS_NONE":       0,
+		"SLOWNESS_DELAYED":    1,
+		"SLOWNESS_DISK":       2,
+		"SLOWNESS_FLAPPING":   3,
+		"SLOWNESS_RECENT":     4,
+		"SLOWNESS_LATE_TICKS": 5,
+	}
+)
+
+func (x Slowness) Enum() *Slowness {
+	p := new(Slowness)
+	*p = x
+	return p
+}
+
+func (x Slowness) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Slowness) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_control_proto_enumTypes[0].Descriptor()
+}
+
+func (Slowness) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_control_proto_enumTypes[0]
+}
+
+func (x Slowness) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Slowness.Descriptor instead.
+func (Slowness) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_control_proto_rawDescGZIP(), []int{0}
+}
+
 type Settings struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId  string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -1973,6 +2034,7 @@ type LivenessEntry struct {
 	DownMilliseconds uint64 `protobuf:"varint,3,opt,name=down_milliseconds,json=downMilliseconds,proto3" json:"down_milliseconds,omitempty"`
 	// The last heartbeat, if any.
 	Status        *NodeStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	Slowness      Slowness    `protobuf:"varint,5,opt,name=slowness,proto3,enum=mobula.cluster.Slowness" json:"slowness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2033,6 +2095,13 @@ func (x *LivenessEntry) GetStatus() *NodeStatus {
 		return x.Status
 	}
 	return nil
+}
+
+func (x *LivenessEntry) GetSlowness() Slowness {
+	if x != nil {
+		return x.Slowness
+	}
+	return Slowness_SLOWNESS_NONE
 }
 
 // LivenessDelta holds the entries that changed after the requested cursor.
@@ -2446,12 +2515,13 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"mapVersion\"@\n" +
 	"\x0eLivenessCursor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\x98\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x01\n" +
 	"\rLivenessEntry\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12+\n" +
 	"\x11down_milliseconds\x18\x03 \x01(\x04R\x10downMilliseconds\x122\n" +
-	"\x06status\x18\x04 \x01(\v2\x1a.mobula.cluster.NodeStatusR\x06status\"\x80\x01\n" +
+	"\x06status\x18\x04 \x01(\v2\x1a.mobula.cluster.NodeStatusR\x06status\x124\n" +
+	"\bslowness\x18\x05 \x01(\x0e2\x18.mobula.cluster.SlownessR\bslowness\"\x80\x01\n" +
 	"\rLivenessDelta\x126\n" +
 	"\x06cursor\x18\x01 \x01(\v2\x1e.mobula.cluster.LivenessCursorR\x06cursor\x127\n" +
 	"\aentries\x18\x02 \x03(\v2\x1d.mobula.cluster.LivenessEntryR\aentries\"\xc5\x01\n" +
@@ -2469,7 +2539,14 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x13keeps_later_buckets\x18\x02 \x01(\bR\x11keepsLaterBuckets\x12#\n" +
 	"\rsuspends_keys\x18\x03 \x01(\bR\fsuspendsKeys\x126\n" +
 	"\boperator\x18\x04 \x01(\v2\x1a.mobula.cluster.CreateUserR\boperator\x12#\n" +
-	"\rneeds_salvage\x18\x05 \x01(\bR\fneedsSalvageB;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
+	"\rneeds_salvage\x18\x05 \x01(\bR\fneedsSalvage*\x8b\x01\n" +
+	"\bSlowness\x12\x11\n" +
+	"\rSLOWNESS_NONE\x10\x00\x12\x14\n" +
+	"\x10SLOWNESS_DELAYED\x10\x01\x12\x11\n" +
+	"\rSLOWNESS_DISK\x10\x02\x12\x15\n" +
+	"\x11SLOWNESS_FLAPPING\x10\x03\x12\x13\n" +
+	"\x0fSLOWNESS_RECENT\x10\x04\x12\x17\n" +
+	"\x13SLOWNESS_LATE_TICKS\x10\x05B;Z9github.com/mobula-store/mobula/internal/cluster/clusterpbb\x06proto3"
 
 var (
 	file_internal_cluster_clusterpb_control_proto_rawDescOnce sync.Once
@@ -2483,100 +2560,103 @@ func file_internal_cluster_clusterpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_control_proto_rawDescData
 }
 
+var file_internal_cluster_clusterpb_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_cluster_clusterpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_cluster_clusterpb_control_proto_goTypes = []any{
-	(*Settings)(nil),          // 0: mobula.cluster.Settings
-	(*Group)(nil),             // 1: mobula.cluster.Group
-	(*Row)(nil),               // 2: mobula.cluster.Row
-	(*MapDelta)(nil),          // 3: mobula.cluster.MapDelta
-	(*BucketGeneration)(nil),  // 4: mobula.cluster.BucketGeneration
-	(*CreateUser)(nil),        // 5: mobula.cluster.CreateUser
-	(*KeySelection)(nil),      // 6: mobula.cluster.KeySelection
-	(*AccessKeyList)(nil),     // 7: mobula.cluster.AccessKeyList
-	(*TopologyChange)(nil),    // 8: mobula.cluster.TopologyChange
-	(*MaintenanceChange)(nil), // 9: mobula.cluster.MaintenanceChange
-	(*Finalization)(nil),      // 10: mobula.cluster.Finalization
-	(*Command)(nil),           // 11: mobula.cluster.Command
-	(*Outcome)(nil),           // 12: mobula.cluster.Outcome
-	(*MapCursor)(nil),         // 13: mobula.cluster.MapCursor
-	(*ProposeRequest)(nil),    // 14: mobula.cluster.ProposeRequest
-	(*ProposeResponse)(nil),   // 15: mobula.cluster.ProposeResponse
-	(*Heartbeat)(nil),         // 16: mobula.cluster.Heartbeat
-	(*HeartbeatResponse)(nil), // 17: mobula.cluster.HeartbeatResponse
-	(*LivenessCursor)(nil),    // 18: mobula.cluster.LivenessCursor
-	(*LivenessEntry)(nil),     // 19: mobula.cluster.LivenessEntry
-	(*LivenessDelta)(nil),     // 20: mobula.cluster.LivenessDelta
-	(*WatchRequest)(nil),      // 21: mobula.cluster.WatchRequest
-	(*WatchResponse)(nil),     // 22: mobula.cluster.WatchResponse
-	(*BackupAmendment)(nil),   // 23: mobula.cluster.BackupAmendment
-	(*Node)(nil),              // 24: mobula.cluster.Node
-	(*User)(nil),              // 25: mobula.cluster.User
-	(*AccessKey)(nil),         // 26: mobula.cluster.AccessKey
-	(*Bucket)(nil),            // 27: mobula.cluster.Bucket
-	(*UserGroup)(nil),         // 28: mobula.cluster.UserGroup
-	(*Grant)(nil),             // 29: mobula.cluster.Grant
-	(*Quota)(nil),             // 30: mobula.cluster.Quota
-	(*OperatorSetting)(nil),   // 31: mobula.cluster.OperatorSetting
-	(*AccessChange)(nil),      // 32: mobula.cluster.AccessChange
-	(*NodeStatus)(nil),        // 33: mobula.cluster.NodeStatus
+	(Slowness)(0),             // 0: mobula.cluster.Slowness
+	(*Settings)(nil),          // 1: mobula.cluster.Settings
+	(*Group)(nil),             // 2: mobula.cluster.Group
+	(*Row)(nil),               // 3: mobula.cluster.Row
+	(*MapDelta)(nil),          // 4: mobula.cluster.MapDelta
+	(*BucketGeneration)(nil),  // 5: mobula.cluster.BucketGeneration
+	(*CreateUser)(nil),        // 6: mobula.cluster.CreateUser
+	(*KeySelection)(nil),      // 7: mobula.cluster.KeySelection
+	(*AccessKeyList)(nil),     // 8: mobula.cluster.AccessKeyList
+	(*TopologyChange)(nil),    // 9: mobula.cluster.TopologyChange
+	(*MaintenanceChange)(nil), // 10: mobula.cluster.MaintenanceChange
+	(*Finalization)(nil),      // 11: mobula.cluster.Finalization
+	(*Command)(nil),           // 12: mobula.cluster.Command
+	(*Outcome)(nil),           // 13: mobula.cluster.Outcome
+	(*MapCursor)(nil),         // 14: mobula.cluster.MapCursor
+	(*ProposeRequest)(nil),    // 15: mobula.cluster.ProposeRequest
+	(*ProposeResponse)(nil),   // 16: mobula.cluster.ProposeResponse
+	(*Heartbeat)(nil),         // 17: mobula.cluster.Heartbeat
+	(*HeartbeatResponse)(nil), // 18: mobula.cluster.HeartbeatResponse
+	(*LivenessCursor)(nil),    // 19: mobula.cluster.LivenessCursor
+	(*LivenessEntry)(nil),     // 20: mobula.cluster.LivenessEntry
+	(*LivenessDelta)(nil),     // 21: mobula.cluster.LivenessDelta
+	(*WatchRequest)(nil),      // 22: mobula.cluster.WatchRequest
+	(*WatchResponse)(nil),     // 23: mobula.cluster.WatchResponse
+	(*BackupAmendment)(nil),   // 24: mobula.cluster.BackupAmendment
+	(*Node)(nil),              // 25: mobula.cluster.Node
+	(*User)(nil),              // 26: mobula.cluster.User
+	(*AccessKey)(nil),         // 27: mobula.cluster.AccessKey
+	(*Bucket)(nil),            // 28: mobula.cluster.Bucket
+	(*UserGroup)(nil),         // 29: mobula.cluster.UserGroup
+	(*Grant)(nil),             // 30: mobula.cluster.Grant
+	(*Quota)(nil),             // 31: mobula.cluster.Quota
+	(*OperatorSetting)(nil),   // 32: mobula.cluster.OperatorSetting
+	(*AccessChange)(nil),      // 33: mobula.cluster.AccessChange
+	(*NodeStatus)(nil),        // 34: mobula.cluster.NodeStatus
 }
 var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
-	0,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
-	1,  // 1: mobula.cluster.Row.group:type_name -> mobula.cluster.Group
-	24, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
-	25, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
-	26, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
-	27, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
-	28, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
-	29, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
-	30, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
-	31, // 9: mobula.cluster.Row.operator_setting:type_name -> mobula.cluster.OperatorSetting
-	2,  // 10: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
-	25, // 11: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
-	26, // 12: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
-	26, // 13: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
-	1,  // 14: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
-	2,  // 15: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
-	24, // 16: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
-	24, // 17: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
-	1,  // 18: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
-	0,  // 19: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
-	27, // 20: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
-	4,  // 21: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	4,  // 22: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
-	27, // 23: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
-	5,  // 24: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
-	26, // 25: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
-	7,  // 26: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
-	32, // 27: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
-	8,  // 28: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
-	27, // 29: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
-	27, // 30: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	24, // 31: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
-	31, // 32: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
-	6,  // 33: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
-	9,  // 34: mobula.cluster.Command.set_maintenance:type_name -> mobula.cluster.MaintenanceChange
-	10, // 35: mobula.cluster.Command.finalize_upgrade:type_name -> mobula.cluster.Finalization
-	2,  // 36: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	11, // 37: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	13, // 38: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	12, // 39: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	3,  // 40: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	33, // 41: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	33, // 42: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	18, // 43: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	19, // 44: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	13, // 45: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	18, // 46: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	3,  // 47: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	20, // 48: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	3,  // 49: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
-	5,  // 50: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	1,  // 0: mobula.cluster.Row.settings:type_name -> mobula.cluster.Settings
+	2,  // 1: mobula.cluster.Row.group:type_name -> mobula.cluster.Group
+	25, // 2: mobula.cluster.Row.node:type_name -> mobula.cluster.Node
+	26, // 3: mobula.cluster.Row.user:type_name -> mobula.cluster.User
+	27, // 4: mobula.cluster.Row.access_key:type_name -> mobula.cluster.AccessKey
+	28, // 5: mobula.cluster.Row.bucket:type_name -> mobula.cluster.Bucket
+	29, // 6: mobula.cluster.Row.user_group:type_name -> mobula.cluster.UserGroup
+	30, // 7: mobula.cluster.Row.grant:type_name -> mobula.cluster.Grant
+	31, // 8: mobula.cluster.Row.quota:type_name -> mobula.cluster.Quota
+	32, // 9: mobula.cluster.Row.operator_setting:type_name -> mobula.cluster.OperatorSetting
+	3,  // 10: mobula.cluster.MapDelta.rows:type_name -> mobula.cluster.Row
+	26, // 11: mobula.cluster.CreateUser.user:type_name -> mobula.cluster.User
+	27, // 12: mobula.cluster.CreateUser.access_key:type_name -> mobula.cluster.AccessKey
+	27, // 13: mobula.cluster.AccessKeyList.keys:type_name -> mobula.cluster.AccessKey
+	2,  // 14: mobula.cluster.TopologyChange.groups:type_name -> mobula.cluster.Group
+	3,  // 15: mobula.cluster.Command.initial_rows:type_name -> mobula.cluster.Row
+	25, // 16: mobula.cluster.Command.register_node:type_name -> mobula.cluster.Node
+	25, // 17: mobula.cluster.Command.set_node_state:type_name -> mobula.cluster.Node
+	2,  // 18: mobula.cluster.Command.set_replicas:type_name -> mobula.cluster.Group
+	1,  // 19: mobula.cluster.Command.set_data_sites:type_name -> mobula.cluster.Settings
+	28, // 20: mobula.cluster.Command.create_bucket:type_name -> mobula.cluster.Bucket
+	5,  // 21: mobula.cluster.Command.finish_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	5,  // 22: mobula.cluster.Command.cancel_bucket_deletion:type_name -> mobula.cluster.BucketGeneration
+	28, // 23: mobula.cluster.Command.set_copies_per_site:type_name -> mobula.cluster.Bucket
+	6,  // 24: mobula.cluster.Command.create_user:type_name -> mobula.cluster.CreateUser
+	27, // 25: mobula.cluster.Command.add_access_key:type_name -> mobula.cluster.AccessKey
+	8,  // 26: mobula.cluster.Command.seal_secrets:type_name -> mobula.cluster.AccessKeyList
+	33, // 27: mobula.cluster.Command.change_access:type_name -> mobula.cluster.AccessChange
+	9,  // 28: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
+	28, // 29: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
+	28, // 30: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
+	25, // 31: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
+	32, // 32: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
+	7,  // 33: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
+	10, // 34: mobula.cluster.Command.set_maintenance:type_name -> mobula.cluster.MaintenanceChange
+	11, // 35: mobula.cluster.Command.finalize_upgrade:type_name -> mobula.cluster.Finalization
+	3,  // 36: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	12, // 37: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	14, // 38: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	13, // 39: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	4,  // 40: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	34, // 41: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	34, // 42: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	0,  // 43: mobula.cluster.LivenessEntry.slowness:type_name -> mobula.cluster.Slowness
+	19, // 44: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	20, // 45: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	14, // 46: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	19, // 47: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	4,  // 48: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	21, // 49: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	4,  // 50: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
+	6,  // 51: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -2631,13 +2711,14 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_control_proto_rawDesc), len(file_internal_cluster_clusterpb_control_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_cluster_clusterpb_control_proto_goTypes,
 		DependencyIndexes: file_internal_cluster_clusterpb_control_proto_depIdxs,
+		EnumInfos:         file_internal_cluster_clusterpb_control_proto_enumTypes,
 		MessageInfos:      file_internal_cluster_clusterpb_control_proto_msgTypes,
 	}.Build()
 	File_internal_cluster_clusterpb_control_proto = out.File

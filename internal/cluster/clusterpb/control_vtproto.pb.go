@@ -2092,6 +2092,11 @@ func (m *LivenessEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Slowness != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Slowness))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Status != nil {
 		size, err := m.Status.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3334,6 +3339,9 @@ func (m *LivenessEntry) SizeVT() (n int) {
 	if m.Status != nil {
 		l = m.Status.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Slowness != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Slowness))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8005,6 +8013,25 @@ func (m *LivenessEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Slowness", wireType)
+			}
+			m.Slowness = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Slowness |= Slowness(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

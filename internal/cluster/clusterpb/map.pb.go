@@ -375,7 +375,12 @@ type NodeStatus struct {
 	StoreProblem             string `protobuf:"bytes,70,opt,name=store_problem,json=storeProblem,proto3" json:"store_problem,omitempty"`
 	StoreFailureMilliseconds uint64 `protobuf:"varint,71,opt,name=store_failure_milliseconds,json=storeFailureMilliseconds,proto3" json:"store_failure_milliseconds,omitempty"`
 	// The sums over the shards that the node leads, while there is one data site.
-	SingleCopies  *SingleCopies `protobuf:"bytes,72,opt,name=single_copies,json=singleCopies,proto3" json:"single_copies,omitempty"`
+	SingleCopies *SingleCopies `protobuf:"bytes,72,opt,name=single_copies,json=singleCopies,proto3" json:"single_copies,omitempty"`
+	// The medians of the latest heartbeats' delays and of the latest syncs, each rounded down to a power of two.
+	HeartbeatDelayMilliseconds uint32 `protobuf:"varint,80,opt,name=heartbeat_delay_milliseconds,json=heartbeatDelayMilliseconds,proto3" json:"heartbeat_delay_milliseconds,omitempty"`
+	SyncMilliseconds           uint32 `protobuf:"varint,81,opt,name=sync_milliseconds,json=syncMilliseconds,proto3" json:"sync_milliseconds,omitempty"`
+	// The node's Raft loop is late far more often than its peers'.
+	HasLateTicks  bool `protobuf:"varint,82,opt,name=has_late_ticks,json=hasLateTicks,proto3" json:"has_late_ticks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +546,27 @@ func (x *NodeStatus) GetSingleCopies() *SingleCopies {
 		return x.SingleCopies
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetHeartbeatDelayMilliseconds() uint32 {
+	if x != nil {
+		return x.HeartbeatDelayMilliseconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetSyncMilliseconds() uint32 {
+	if x != nil {
+		return x.SyncMilliseconds
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHasLateTicks() bool {
+	if x != nil {
+		return x.HasLateTicks
+	}
+	return false
 }
 
 // SingleCopies counts the blobs with fewer than two copies in the only data site, as of each shard's last scan.
@@ -1051,7 +1077,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\x12\x12\n" +
 	"\x04rack\x18? \x01(\tR\x04rack\x129\n" +
 	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\x12%\n" +
-	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\"\xa4\x06\n" +
+	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\"\xb9\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -1075,7 +1101,10 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x19reconciled_generation_sum\x18? \x01(\x04R\x17reconciledGenerationSum\x12#\n" +
 	"\rstore_problem\x18F \x01(\tR\fstoreProblem\x12<\n" +
 	"\x1astore_failure_milliseconds\x18G \x01(\x04R\x18storeFailureMilliseconds\x12A\n" +
-	"\rsingle_copies\x18H \x01(\v2\x1c.mobula.cluster.SingleCopiesR\fsingleCopies\"|\n" +
+	"\rsingle_copies\x18H \x01(\v2\x1c.mobula.cluster.SingleCopiesR\fsingleCopies\x12@\n" +
+	"\x1cheartbeat_delay_milliseconds\x18P \x01(\rR\x1aheartbeatDelayMilliseconds\x12+\n" +
+	"\x11sync_milliseconds\x18Q \x01(\rR\x10syncMilliseconds\x12$\n" +
+	"\x0ehas_late_ticks\x18R \x01(\bR\fhasLateTicks\"|\n" +
 	"\fSingleCopies\x12.\n" +
 	"\x13scanned_shard_count\x18\x01 \x01(\rR\x11scannedShardCount\x12\x1d\n" +
 	"\n" +

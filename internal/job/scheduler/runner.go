@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -210,6 +211,14 @@ func (r *runner) refreshNodes() <-chan struct{} {
 		infos[index] = nodeInfo{
 			id: id, slotCount: jobplan.CountSlots(node, reservation), memoryBytes: node.TaskMemoryBytes,
 			isLive: member.IsStoreLive(id), site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
+		}
+	}
+	// A slow node gets no task while another can run it.
+	if slices.ContainsFunc(infos, func(info nodeInfo) bool { return info.countLiveSlots() > 0 && !member.IsSlow(info.id) }) {
+		for index := range infos {
+			if member.IsSlow(infos[index].id) {
+				infos[index].slotCount = 0
+			}
 		}
 	}
 	r.machine.updateNodes(infos)

@@ -80,6 +80,8 @@ func evaluateHealth(status *api.ClusterStatus, storageShortages ...string) {
 			degraded.add(node.Problem, node.Name)
 		case node.PendingRepairCount > 0:
 			degraded.add("copies await repair on", node.Name)
+		case node.Slow && node.SlowCause != api.SlowRecently:
+			degraded.add("slow nodes ("+node.SlowCause+")", node.Name)
 		}
 	}
 	if status.UnreadableCount > 0 {

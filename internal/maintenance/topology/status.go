@@ -119,6 +119,9 @@ func (a *Administrator) describeNode(node *clusterpb.Node) api.NodeStatus {
 		RunningTaskCount: heartbeat.GetRunningTaskCount(), QueuedTaskCount: heartbeat.GetQueuedTaskCount(),
 		PendingRepairCount: heartbeat.GetPendingRepairCount(), SourcelessRepairCount: heartbeat.GetSourcelessRepairCount(),
 	}
+	if slowness := a.member.GetSlowness(id); status.Live && slowness != clusterpb.Slowness_SLOWNESS_NONE {
+		status.Slow, status.SlowCause = true, strings.ToLower(strings.TrimPrefix(slowness.String(), "SLOWNESS_"))
+	}
 	if node.IsInMaintenance() {
 		status.MaintenanceUntil = time.UnixMilli(node.MaintenanceUntilUnixMs).UTC()
 	}

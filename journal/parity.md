@@ -1,0 +1,32 @@
+# Parity inside a copy
+
+**Problem.** A repair reads 3.3 TB from last copies. At a disk's rated limit of one unreadable sector in 10^15 bits that meets one with a chance of 2.6%, and 24 repairs a year lose an object
+every 19 months: over a thousand times as often as a double failure of nodes. A test that flipped one bit of a last copy showed the loss.
+
+## The code
+
+| Option | Space | Corrects | Result |
+| --- | --- | --- | --- |
+| Two copies in each site | 100% | Anything | Stays a bucket's option |
+| Reed-Solomon, 200 + 2 blocks of 64 KiB | 1% | Any two blocks of 12.5 MiB | Not built. Chunks of 1 MiB arrive in any order, and the parts of an upload share a file, so a group would need a second pass over the disk |
+| One XOR sector for each chunk | 0.4% | One sector | Not built. Bad sectors tend to have bad neighbors |
+| Three interleaved XOR sectors for each chunk | 1.17% | Any 12 KiB run of sectors | Chosen. It is computed where the chunk's CRCs are, with `subtle.XORBytes` |
+
+The CRC of a 64 KiB block does not say which sector is wrong. The correction tries each run of up to three sectors, 64 candidates for a block, and accepts the one that passes that CRC.
+A wrong one passes with a chance of 1.5 in 10^8, and the CRC-64 of the whole blob checks each repair again. That saves a CRC for each sector.
+
+Because every correction is verified, parity needs no durability. It is a third file that is never synced, so a write waits for nothing more. The scrub rewrites it if it differs, which also gives it to old copies.
+A segment's parity follows its records once a second, from the page cache, outside the group commit. Old segments get theirs at one a second.
+
+## When it is used
+
+| Option | Result |
+| --- | --- |
+| Write the corrected sector back | Rejected. A task reads the store's file directly, and the node verifies it afterwards. A correction in between would pass a result that was computed from the damaged bytes |
+| Correct in every read | Built first. The reader then never learns of the damage, and the tests of the switch to another copy passed without switching or timed out. On a real disk it would also reread a failing area while an intact copy exists |
+| The reader asks again, once every copy has failed or is silent | Chosen |
+
+## What is left
+
+Damage of more than 12 KiB in one mebibyte, or of two sectors in one stripe, is not corrected. A small copy is unprotected for its first second, and a copy whose parity a power loss has dropped until the next scrub.
+A last copy with a bad sector in its CRC file, which has about one sector in 1,700 at the mean size, is restored from its own data as before.
