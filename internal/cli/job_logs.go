@@ -28,7 +28,7 @@ func newJobLogsCommand() *cobra.Command {
 		Short: "Print the stderr of a job's tasks, also while they run",
 		Long: "Print the first and last 512 KiB of each failed task's stderr, the last 4 KiB of each successful one's,\n" +
 			"and the last 64 KiB of each running one's. Each line starts with its task and a tab,\n" +
-			"unless TASK selects one by its input or by its name, such as task-07.",
+			"unless TASK selects one by its input or by its name, such as task-00042.",
 		Args:              cobra.RangeArgs(1, 2),
 		ValidArgsFunction: completeJobID,
 	}

@@ -43,6 +43,9 @@ var packageMutants = []Mutant{
 	{Name: "no-follow-order", Tests: PackageTests{"internal/job/service", "TestFollowerGets"}, Edits: []Edit{
 		{"internal/job/service/follow.go", " && maphash.Bytes(f.seed, rows[count].Task) == f.expectedHashes[count]", ""},
 	}},
+	{Name: "no-wait-for-predecessors", Tests: PackageTests{"internal/job/service", "TestQueuedJobPins"}, Edits: []Edit{
+		{"internal/job/service/queue.go", "isReady = false", ""},
+	}},
 	{Name: "no-final-count", Tests: lostResultsTests, Edits: []Edit{{"internal/job/scheduler/end.go", "; storedCount < expectedCount {", "; false {"}}},
 
 	{Name: "no-deadline", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/mutation.go", "if m.isLate(mutation) {", "if false {"}}},
