@@ -20,8 +20,8 @@ const (
 	// lastWriteBytes is how much a filter's program can print after its reader has exited: stdio holds back 4 KiB,
 	// and the first write may still have found the reader.
 	lastWriteBytes = 8 << 10
-	// streamPipeBytes takes one chunk. All tasks of a node share the kernel's limit on the pages of pipes.
-	streamPipeBytes = 128 << 10
+	// streamPipeBytes takes two chunks. All tasks of a node share the kernel's limit on the pages of pipes.
+	streamPipeBytes = 256 << 10
 )
 
 // pipelineStream implements sandbox.Producer for the first stageCount stages of a pipeline.
