@@ -9,6 +9,7 @@ var usesSteps = cpu.X86.HasBMI2 && cpu.X86.HasSSSE3
 // largest multiple of the distance that fits in wideBytes.
 var repetitions = buildRepetitions() //nolint:unused // inflateSteps reads it.
 
+//nolint:unused // See repetitions.
 func buildRepetitions() (table [wideBytes][2 * wideBytes]byte) {
 	for distance := 1; distance < wideBytes; distance++ {
 		for index := range wideBytes {
