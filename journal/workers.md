@@ -38,3 +38,24 @@ The first run on a cluster had three cores, which a write load saturated. After 
 - A task of a batch was void after 1 s, which a starved one exceeds. The bound is now 5 s.
 
 In that state few tasks were short enough for batches. A profile of the runner had 39% in ext4's search for a free inode, for each task's directory, file and disk probe, and 8% in listing `/proc`. Short tasks now keep their outputs on a tmpfs also when they run alone, the probe creates no file for them, and the list of processes is kept until the tracer reports an event.
+
+## Figures
+
+`mobula bench job --command python --prefix ENVIRONMENT --write-rate 0 --costs`, with numpy from conda-forge as an image.
+
+200,000 inputs on a quiet 32-core AMD EPYC guest, three runs, before the last change above: 90% of the results after 7.7 to 8.7 s, and 99% after 8.5 and 9.2 s in the two runs that kept that figure. The first 1% took 1.0 to 1.2 s.
+
+| CPU time for each task | µs |
+| --- | --- |
+| The worker, with its starts | 631 to 682 |
+| The runner, with the decoding of gzip inputs for their check | 293 to 317 |
+| The storage node | 110 to 124 |
+| Metadata | 102 to 117 |
+| The whole machine | 1,182 to 1,294 |
+
+So the program has 53% of the machine, which is the job's limit while its cores are busy. The runner is the next bottleneck. A check of its limits reads the worker's `/proc/PID/maps`, a tenth of its time in the profile, and each gzip input is decoded twice.
+
+Three runs beside the write load and with `--xargs 32` hit a limit of 80 s and gave no figure, so the quiet machine has no baseline. The cause was not established; the baseline first downloads all 200,000 inputs.
+
+10,000 inputs on three cores at a load average of 160, after that change: 510 to 563 tasks a second, `xargs -P3` with a process for each file 7.1, and three processes that loop 3,240. That is 72 to 80 times the first and a sixth of the second, and decides nothing: tasks have idle priority, the baselines do not, and the cluster's 20 processes shared the cores.
+The runner took 688 to 865 µs a task there, and 829 to 1,912 µs before the change, in runs that were not alternated and had other inputs and the host's Python.

@@ -13,8 +13,8 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// A worker lives in an idle sandbox between its tasks, so a job has as many as it has run tasks at once. Admission bounds
-// that number, since a start may take minutes and a worker may hold gigabytes. See journal/workers.md.
+// A worker lives in an idle sandbox between its tasks, so a job has as many as it has run tasks at once. Admission
+// bounds that number, since a start may take minutes and a worker may hold gigabytes. See journal/workers.md.
 
 const (
 	// maxFirstWorkerCount workers start before anything is known of them.
@@ -100,7 +100,7 @@ func (w *workerStage) countUsefulWorkers(j *jobState, launchLimit int) int {
 	}
 	age := time.Since(w.readyAt)
 	taskDuration := max(j.meanDuration, min(age, time.Since(w.lastEnd)))
-	// The queue holds only a moment's work of short tasks. A job that has run for some time is expected to run as long again.
+	// The queue holds only a moment's work of short tasks. A job is expected to run as long again as it has.
 	remaining := max(age, taskDuration*time.Duration(len(j.queue))/time.Duration(w.usedCount))
 	switch {
 	case remaining < w.startDuration:
@@ -198,8 +198,8 @@ func (e *execution) runWorkerCommand(key sandboxKey, task sandbox.Task) (*api.Ta
 	return failure, nil
 }
 
-// newWorkerContext ends with the job, or two starts' time after attemptContext. To end a task is to kill its worker, and
-// a slow start is the very reason for which another node takes an attempt over.
+// newWorkerContext ends with the job, or two starts' time after attemptContext. To end a task is to kill its worker,
+// and a slow start is the very reason for which another node takes an attempt over.
 func (a *Agent) newWorkerContext(
 	attemptContext context.Context, j *jobState, w *workerStage,
 ) (context.Context, context.CancelFunc) {

@@ -229,7 +229,8 @@ func (t *workerTask) moveNamedFiles() error {
 	root := t.directory.path + "/" + t.getOutputDirectoryName()
 	return t.visitNamedFiles(func(entry outputEntry) error {
 		moved := scratchPath + outputPath + "/" + entry.path
-		err := cmp.Or(os.MkdirAll(path.Dir(moved), directoryMode), unix.Renameat(entry.parent, entry.name, unix.AT_FDCWD, moved))
+		err := cmp.Or(os.MkdirAll(path.Dir(moved), directoryMode),
+			unix.Renameat(entry.parent, entry.name, unix.AT_FDCWD, moved))
 		if errors.Is(err, unix.ENAMETOOLONG) {
 			return newWorkerOutputError(entry.describe(), "has too long a path")
 		} else if err != nil {

@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const unflushedAnswerNote = "mobula: the worker answered only after the end of its stdin, so each task starts a new one; " +
-	"flush stdout after each answer\n"
+const unflushedAnswerNote = "mobula: the worker answered only after the end of its stdin, " +
+	"so each task starts a new one; flush stdout after each answer\n"
 
 func listProcessIDs() (pids []int) {
 	names, _ := listProcesses()
@@ -53,7 +53,7 @@ func (d *stallDetector) isWaitingForStdin(stdin int) bool {
 	return isUnchanged
 }
 
-// listBlockedCalls returns "" unless a thread reads the pipe with stdinName, and only another thread can wake any other.
+// listBlockedCalls returns "" unless a thread reads the pipe with stdinName, and no other can wake by itself.
 func listBlockedCalls(stdinName string) string {
 	var calls strings.Builder
 	var buffer procBuffer

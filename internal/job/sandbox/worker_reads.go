@@ -8,7 +8,7 @@ import (
 )
 
 // The rule on damaged inputs needs a seccomp filter, which a process gets at its start and never loses. So a worker
-// is replaced for the first task with a file that may be damaged, and again once the stops have cost as much as a start.
+// is replaced for the first task with a file that may be damaged, and again once the stops have cost a start.
 
 // observationCost is what those stops add to a short task.
 const observationCost = 300 * time.Microsecond
