@@ -88,15 +88,14 @@ func (t *cgroupTree) create() error {
 }
 
 // cpuWeight is one weight in the units of cgroup v2 and v1.
-type cpuWeight struct{ weight, shares, idle int }
+type cpuWeight struct{ weight, shares int }
 
-var minimumCPUWeight, defaultCPUWeight = cpuWeight{1, 2, 1}, cpuWeight{100, 1024, 0}
+var minimumCPUWeight, defaultCPUWeight = cpuWeight{1, 2}, cpuWeight{100, 1024}
 
-// setCPUWeight accepts a nil tree. It prefers cpu.idle, which Linux 5.14 lacks: a weight only divides the time, but
-// a thread that wakes takes a core of an idle cgroup as if it were free. See journal/job-critical-path.md.
+// setCPUWeight accepts a nil tree.
 func (t *cgroupTree) setCPUWeight(value cpuWeight) error {
 	switch {
-	case t == nil || writeCgroupFile(t.directories["cpu"], "cpu.idle", value.idle) == nil:
+	case t == nil:
 		return nil
 	case t.isUnified:
 		return writeCgroupFile(t.directories["cpu"], "cpu.weight", value.weight)
