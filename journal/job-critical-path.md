@@ -71,12 +71,19 @@ On 32 cores beside 1,500 writes a second, the writes alone keep 9 to 10 cores bu
 | Alternating starts of one cluster | Job, s | Write p99, ms |
 | --- | --- | --- |
 | With the commit interval and the credit | 6.34, 3.64; 4.66, 4.81 | 151, 77; 99, 99 |
-| Also with the priority, the spares, and other work on the runner | 3.49, 5.55; 2.75, 3.24; 2.81, 2.70 | 69, 113; 58, 87; 56, 56 |
+| Also with the idle cgroup, the spares, and other work on the runner | 3.49, 5.55; 2.75, 3.24; 2.81, 2.70 | 69, 113; 58, 87; 56, 56 |
 
 Only in the last pair, and partly in the one before it, did the host withhold little. The table precedes the last item below.
 
-- **Priority.** Tasks had the minimum CPU weight, but a thread that woke still found every core busy. Their cgroup is now idle. On five overloaded cores the p50 of writes beside a job fell from 49 to 60 ms to 33 to 43 (four jobs each).
-  Those jobs took twice as long, probably because they then yielded to other clusters' tasks, which were not idle.
+- **An idle cgroup, built and removed** (commit 4def304). Tasks have the minimum CPU weight, but a thread that wakes still finds every core busy. With `cpu.idle`, on five overloaded cores, the p50 of writes beside a job fell
+  from 49 to 60 ms to 33 to 43 (four jobs each), and it probably explains the better p99 above. But those jobs took twice as long, and a fault test's job timed out beside a soak. Six loops of short pipelines beside
+  processes that each run 0.3 ms and sleep 1 ms, on five shared cores, then showed how it starves tasks. Which wins on a quiet machine was not measured by itself.
+
+  | Pipelines in 3.5 s, two runs | Minimum weight | `cpu.idle` |
+  | --- | --- | --- |
+  | Beside 12 such processes | 1,479, 853 | 517, 248 |
+  | Beside 24 | 566, 395 | 54, 58 |
+
 - **A bug.** Tasks never had nice 19: `sched_setattr` ignores the value for `SCHED_IDLE`, and with cgroups nothing set it. A host with tasks and metadata therefore held jobs at the minimum rate.
 - **Spares.** A node now keeps two for each core, up to 16, and builds one a second after its start. The guess that sandboxes caused the 0.4 s until the first percent was wrong: a status request waits for the listing. Their gain was not measured by itself.
 - **Idle cores.** A fifth of the cores stayed idle although 66 slots had work, and the rig showed that the protocol allows six times the rate. Each follower of a batch took the agent's mutex to be admitted and finished, so the leader now
