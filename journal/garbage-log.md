@@ -38,6 +38,21 @@ The search for an earlier attempt looks for the ID's eight bytes before it decod
 
 So a node that is down costs what it did before, and only for its own copies. The chunks of one page are now acknowledged in order instead of at once.
 
+## On a cluster
+
+`dev up` on 8 cores of a 32-core VM, `mobula bench write --size 4096 --rate 0 --concurrency 1024 --duration 3s --costs` on the others, versions alternating. CPU of gateways, metadata and
+storage for each PUT, in µs. The later version also has [the chain](overwrites.md) and unrelated changes. The host took CPU time away in version 3's first run.
+
+| Load | Version 3 (9bceb7b) | Now | Rows on five replicas |
+| --- | --- | --- | --- |
+| New keys | 727, 398, 433 | 493, 488, 443 | 15.4; 15.6 |
+| 90% overwrites | 725, 595, 585 | 492, 521, 476 | 42; 27 |
+| New keys, 90% deleted after 0.2 s | 716, 604, 675 | 642, 697, 598 | 60; 38 |
+
+An overwrite costs 0.82 times what it did, and about as much as a new key. A new key is no cheaper, and may be a tenth dearer; at a fixed 15,000 a second the chain alone had changed nothing (676 and 675 µs).
+The delete's third fewer rows do not show beside the noise. The guess was that rows set its cost. In runs this short every row is in a memtable and nothing is compacted, which may explain it; that was not checked.
+The aims of 0.6, 0.4 and 0.5 times are missed. About 200 µs of each figure is the gateway and 70 to 100 µs the stores, which no change of the shard reaches.
+
 ## Not built
 
 | Option | Why not |

@@ -55,6 +55,9 @@ which leaves 1.1 million states and one CPU minute. The full product passed once
 | 4 KB, 15,000/s, new keys | 34.6 / 45.6 | 34.5 / 44.9 | Overloaded, except one run of the chain: 34.6 / 45.0 |
 | The same, 80% overwrites | 70.2 / 102 | 37.1 / 50.6 | The same: 36.8 / 50.9 |
 
+Beside `mobula bench job --inputs 100000`, the mix at 1,500/s had a p99 of 112, 89 and 88 ms in version 3, and of 48, 61 and 54 ms with the chain. That version also has a faster job.
+Its p50 is 34 to 38 ms, so the rest is the wait for cores that the job keeps busy (reasoned).
+
 ## Cost
 
 - A new key takes 0.4 ms more. Without batches, the attestation adds 5 to 8% to the CPU time of gateways and stores; at 15,000/s, 7 µs on the stores.

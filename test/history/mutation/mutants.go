@@ -142,12 +142,6 @@ var historyMutants = []Mutant{
 		Checks: lostWriteChecks, Faults: []string{"cut-data-sites", "gateway-burst"},
 	},
 	{
-		// A writer confirms without the near node's attestation, so a resolver in its site aborts a confirmed write.
-		Name:   "no-attestation",
-		Edits:  []Edit{{"internal/object/chain.go", "s.attestNearCopies(batch)", "chain.recordEnd(true)"}},
-		Checks: lostWriteChecks, Faults: []string{"gateway-burst"}, EventFaults: []string{"at-finalization"},
-	},
-	{
 		// Each replica stores a row of its own.
 		Name:   "divergent-replicas",
 		Edits:  []Edit{{"internal/metadata/shard/machine.go", "m.flushPending()", "m.flushPending()\nm.putValue([]byte{'~'}, fmt.Append(nil, &m.header))"}},

@@ -62,6 +62,7 @@ var packageMutants = []Mutant{
 	{Name: "early-fence-period-expiry", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/fences.go", "Number+1)*fencePeriodMs", "Number)*fencePeriodMs"}}},
 	{Name: "no-provisional-near-copy", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "small.IsProvisional = true", "small.IsProvisional = false"}}},
 	{Name: "no-provisional-far-copy", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "if isNearDurable {", "if true {"}}},
+	{Name: "no-attestation", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "s.attestNearCopies(batch)", "chain.recordEnd(true)"}}},
 	{Name: "early-attestation", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "if isNearDurable && isFarDurable {", "if isNearDurable {"}}},
 	{Name: "no-attestation-refusal", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "addResult(incarnation == chain.incarnations[index])", "addResult(index >= 0)"}}},
 	{Name: "no-attestation-check", Tests: chainTests, Edits: []Edit{{"internal/metadata/resolution.go", " && slices.Contains(presences, blobpb.Presence_PRESENCE_ATTESTED):", ":"}}},
