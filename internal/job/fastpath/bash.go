@@ -77,7 +77,7 @@ func (g *Engine) startFromServer(task *sandbox.Execution, stage sandbox.Stage, d
 		return false, nil
 	}
 	inputs := task.ListInputAssignments()
-	startup, names := fmt.Sprintf("RANDOM=%d SECONDS=0", rand.Int32()), "" //nolint:gosec // The runtime seeds it from the kernel.
+	startup, names := fmt.Sprintf("RANDOM=%d SECONDS=0", rand.Int32()), "" //nolint:gosec // No secret.
 	for _, assignment := range inputs {
 		name, value, _ := strings.Cut(assignment, "=")
 		if !interpreter.IsPlainName(name) {
