@@ -23,7 +23,7 @@ the suspected program checks were not the cause. Two others were:
 
 | Cause | Evidence | Change |
 | --- | --- | --- |
-| Each sandbox made about 80 more mounts. Debian's base has no `/etc/hosts`, so all 66 entries of `/etc` were mounted one by one, and each mount takes locks of the whole kernel | `enterRoot` in the runners' profile. On 32 cores the job took 10 s more of CPU time, most of it outside the nodes' own figures | The cache unpacks an empty `/etc/hosts` as a mount point. That reverses the second option above for one file: the node verifies its index, which has the file, and the digest covers only the stream. An empty directory is created, not mounted |
+| Each sandbox made about 80 more mounts. Debian's base has no `/etc/hosts`, so all 66 entries of `/etc` were mounted one by one, and each mount takes locks of the whole kernel | 103 mounts against the host's 27, and now 31. `enterRoot` in the runners' profile. On 32 cores the job took 10 s more of CPU time, most of it outside the nodes' own figures | The cache unpacks an empty `/etc/hosts` as a mount point. That reverses the second option above for one file: the node verifies its index, which has the file, and the digest covers only the stream. An empty directory is created, not mounted |
 | A job's first verification includes the lookup of all entries, and the next one waited twenty times as long, with all results held | Read from the code, and not measured by itself. The change alone left the image slower | The pause follows the shorter of the last two verifications |
 
 The test of the first change met a crash: the lookups that a lease starts could outlast it, and then read the index of an unloaded tree. They now hold the tree.

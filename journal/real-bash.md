@@ -5,10 +5,10 @@
 `trap : EXIT; zcat -f | grep -c GATTACA` on 4 to 64 KB took 1.1 times as long as under `xargs -P32`, and the interpreter is not to learn more of bash.
 On four cores of a loaded EPYC guest a task took 7.5 ms of CPU time, against 5.0 under `xargs`:
 
-| Part | ms | Of that |
+| Part | ms | Note |
 | --- | --- | --- |
 | bash: its start, the prelude, two forks | 2.9 | |
-| The `zcat` script, `gzip`, `grep` | 3.1 | The work itself is about 0.4 |
+| The `zcat` script, `gzip`, `grep` | 3.1 | The work itself is about 0.2 |
 | The runner | 1.4 | The scratch probe and `kill(-1)` grow with the machine's load |
 | The node | 0.1 | |
 
@@ -50,7 +50,24 @@ The machine's load average was 40 to 190, which stretched all CPU times by up to
 | The breakpoint in the linker, not in libc, whose page table each fork then copied | 4,200, 4,069 | 4,282, 4,006 | Concurrent runs: no gain. Copying the entries costs as much as their faults |
 | One core: programs and runner | 6,739, 6,072 | 5,837, 5,356 | Concurrent runs |
 
-@FINAL@
+In all, with `mobula bench job --command bash --inputs 2500 --write-rate 0 --costs` on four cores at a load average above 100, three alternating runs; ms of CPU time a task:
+
+| | Programs | Runner | Node |
+| --- | --- | --- | --- |
+| Before (f25f257) | 12.5, 12.4, 12.7 | 3.7, 3.6, 3.6 | 0.9, 0.9, 0.8 |
+| After | 6.3, 6.3, 6.8 | 4.3, 4.0, 4.6 | 0.9, 0.8, 1.0 |
+
+Tasks were too slow there to be batched, and the watchdog checked every few tasks. The wall times, 26 to 29 s before and 20 to 28 s after, decide nothing at that load.
+Other commands, as the CPU time of programs, runner and node over that of `xargs`, in two concurrent runs of 800 tasks each with their warm-up:
+
+| Command of `BenchmarkTasks` | Share |
+| --- | --- |
+| `bash`: `trap : EXIT; zcat \| grep -c` | 0.82, 0.78 |
+| `bash_awk`: `cd /tmp; zcat \| awk` | 0.77, 0.64 |
+| `bash_files`: `mktemp`, a file, a pattern and four stages | 0.95, 1.00 |
+| `bash_array`: an associative array and two substitutions | 1.19, 1.14 |
+
+On 32 cores `xargs -P32` took 7.1 and 7.8 s for 10,000 inputs, which is 24 ms of the machine for each, so its wall time is far above its CPU time here.
 
 ## What went wrong
 
