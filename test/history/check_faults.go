@@ -125,7 +125,7 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 	}
 	for subject, isMatch := range map[string]func(*Job) bool{
 		"ended jobs with published files": func(job *Job) bool { return len(job.Published) > 0 },
-		"ended jobs with a split input":   func(job *Job) bool { return job.Text != "" && job.Error == "" },
+		"ended jobs with a split input":   func(job *Job) bool { return job.Spec.SplitBytes > 0 && job.Error == "" },
 		"ended jobs with a reused result": (*Job).hasReusedResult,
 		"ended jobs with a group of rows": (*Job).hasGroupOutput,
 	} {

@@ -146,7 +146,7 @@ type Job struct {
 	Followed    *string `json:",omitempty"`
 	FollowError string  `json:",omitempty"`
 	Listing     []string
-	// Published holds the URLs under the job's publish prefix, and Text the input of a job that splits it.
+	// Published holds the URLs under the job's publish prefix, and Text the input of a job that splits or decompresses it.
 	Published []string `json:",omitempty"`
 	Text      string   `json:",omitempty"`
 	// Image is set if the job names one.

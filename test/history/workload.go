@@ -43,7 +43,7 @@ const firstDeletableKey = 7
 type WorkloadConfig struct {
 	GroupCount int
 	WithJobs   bool
-	// WithImages adds jobs in images, which need real tasks.
+	// WithImages adds jobs in images and jobs with a stream, which need real tasks.
 	WithImages bool
 	// IsPaced makes the clients slow outside the calls of StartBurst, and large objects rare.
 	IsPaced bool
@@ -115,6 +115,7 @@ func (r *Recorder) StartWorkload(ctx context.Context, config WorkloadConfig) *Wo
 			w.startClient(choosePaced(w, largeWriteInterval, pacedLargeWriteInterval), w.writeLargeObject)
 			if config.WithImages {
 				w.startClient(jobInterval, w.runImageJob)
+				w.startClient(streamJobInterval, w.runStreamJob)
 			}
 			if config.WithJobs {
 				w.startPipelineClients(g)
