@@ -52,7 +52,7 @@ The profile of the metadata nodes had 6.5 s in storing one row for each pinned k
 - **Sorted lookups** use two iterators for a whole request, and read the retained versions only for a key that has changed.
 - The table's object is written while the keys travel, the request's digest takes the sheet's SHA-256, and the check of surrogates no longer builds an error for each `\n`.
 
-These were measured together. BENCH_RESULTS
+These were measured together. `scripts/bench-table` times both kinds of job.
 
 A table of a million rows (63 MB) with 1,000 groups peaked at 625 MB in the gateway, 717 MB in the scheduler, whose budget for listed tasks is that of a listing, and 468 MB in the client.
 
