@@ -76,6 +76,8 @@ The last figures are from a second series, at 3beab87c, during which the host wi
 **awk beside writes is slower than in version 3, with about half the CPU time.** My first guess was that the tasks' pipes had reached the kernel's limit, and that the stream then slept too long. That was a real fault, but the limit was three times higher there, and the fix changed nothing.
 Dividing the tasks' CPU time by the job's time gives 8 to 9 cores beside writes, for grep and awk alike, against 18 to 25 without writes and 16 in version 3. The tasks' cgroup had meanwhile [become idle](job-critical-path.md), which is the suspect. That has not been tested.
 
+On a new object of 1.1 GB, `zcat | head -1` took 0.37 s and `echo` 0.32, through the CLI on a loaded machine. No 40 GB object was tried.
+
 ## The writes beside a first scan
 
 The p99 was high only while the inputs came from the disk. The disk read ahead 8 MiB, and 192 tasks started together. Idle I/O priority does not help once the requests are in the device's queue.

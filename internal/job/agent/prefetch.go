@@ -19,7 +19,8 @@ const (
 
 var prefetchSlots = make(chan struct{}, maxPrefetchCount)
 
-// prefetchFile reads a file into the page cache, unless it is there or is large. The task and its verification meet any error again.
+// prefetchFile reads a file into the page cache, unless it is there or is large. The task and its verification meet
+// any error again.
 func prefetchFile(ctx context.Context, path string, size int64) {
 	if size > maxPrefetchedBytes || isMostlyCached(path, size) {
 		return

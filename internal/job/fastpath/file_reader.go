@@ -95,7 +95,8 @@ func (r *fileReader) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
-// readChunk returns io.EOF at the end of the file. After stop it does so once it is known that the program would have met no damage.
+// readChunk returns io.EOF at the end of the file. After stop it does so once it is known that the program would
+// have met no damage.
 func (r *fileReader) readChunk() (chunk []byte, err error) {
 	if r.getConsumedSize() > r.readSize+damageMargin {
 		return nil, io.EOF

@@ -99,7 +99,8 @@ func (s *interception) listPaths() (paths []string) {
 	return paths
 }
 
-// openStdout returns a descriptor that does not block, for a regular file, /dev/null or a pipe that no process can open by name.
+// openStdout returns a descriptor that does not block, for a regular file, /dev/null or a pipe that no process can
+// open by name.
 func openStdout(process *trace.Suspension) (int, error) {
 	switch name := process.ReadLink("fd/1"); {
 	case !process.HasPlainDescriptor(1, unix.O_WRONLY):

@@ -48,8 +48,8 @@ func (e *execution) planStream(stages []stage) *pipelineStream {
 	}
 	s := &pipelineStream{}
 	for index, stage := range stages {
-		isLast := index == len(stages)-1
-		if output := stage.channels[1].Kind; output != interpreter.AdjacentStage && (!isLast || output != interpreter.TaskStdout) {
+		isLast, output := index == len(stages)-1, stage.channels[1].Kind
+		if output != interpreter.AdjacentStage && (!isLast || output != interpreter.TaskStdout) {
 			break
 		}
 		if len(s.filters) == maxStreamedFilterCount || !e.addStreamStage(s, stage) {

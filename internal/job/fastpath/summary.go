@@ -42,10 +42,10 @@ func (g *Engine) interceptSummary(task *sandbox.Execution, process *trace.Suspen
 	}
 	// grep reads less if its output is /dev/null.
 	s.pipeName = process.ReadLink("fd/0")
-	if !strings.HasPrefix(s.pipeName, "pipe:") || process.DiscardsStdout() || !process.HasPlainDescriptor(0, unix.O_RDONLY) {
+	if !strings.HasPrefix(s.pipeName, "pipe:") || process.DiscardsStdout() {
 		return false
 	}
-	if g.summaries[s.pipeName] != nil || !hasDefaultSettings(process) {
+	if g.summaries[s.pipeName] != nil || !process.HasPlainDescriptor(0, unix.O_RDONLY) || !hasDefaultSettings(process) {
 		return false
 	}
 	output, err := openStdout(process)

@@ -9,7 +9,8 @@ const (
 	maxProbedLiteralBytes = 64
 )
 
-// literal is a text to search for. bytes.Index looks for its first byte, and is slow on a small alphabet such as that of DNA.
+// literal is a text to search for. bytes.Index looks for its first byte, and is slow on a small alphabet such as
+// that of DNA.
 type literal struct {
 	text []byte
 	// offsets select the probes, from the first byte to the last, and values has their bytes.

@@ -5,8 +5,8 @@ import (
 	"math/bits"
 )
 
-// findCandidateInWords returns an offset before which the literal does not start. Unless its probes may match there, the
-// rest of text is too short for another comparison.
+// findCandidateInWords returns an offset before which the literal does not start. Unless its probes may match there,
+// the rest of text is too short for another comparison.
 func findCandidateInWords(l *literal, text []byte) (offset int, isCandidate bool) {
 	const ones, wordBytes = 0x0101010101010101, 8
 	for ; offset+len(l.text)+wordBytes <= len(text); offset += wordBytes {

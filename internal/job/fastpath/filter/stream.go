@@ -24,8 +24,8 @@ type Stream struct {
 	partialLine []byte
 }
 
-// NewStream takes the arguments of Compile, and the operand that names the input. It returns nil where Compile does, and
-// for a call that needs all of its input at once.
+// NewStream takes the arguments of Compile, and the operand that names the input. It returns nil where Compile does,
+// and for a call that needs all of its input at once.
 func NewStream(name string, arguments []string, operand string) *Stream {
 	run, unit := compileCall(name, arguments)
 	if run == nil || unit == wholeInput {

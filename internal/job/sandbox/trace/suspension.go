@@ -20,8 +20,11 @@ type Suspension struct {
 
 // offerSuspension reports whether Tracer.Intercept keeps a thread stopped after its execve.
 func (t *Tracer) offerSuspension(stopped *thread) bool {
-	return t.Intercept != nil && exitCode != "" &&
-		t.Intercept(&Suspension{Process: newProcess(stopped.pid, stopped.threadID), PID: stopped.pid, tracer: t, thread: stopped})
+	if t.Intercept == nil || exitCode == "" {
+		return false
+	}
+	process := newProcess(stopped.pid, stopped.threadID)
+	return t.Intercept(&Suspension{Process: process, PID: stopped.pid, tracer: t, thread: stopped})
 }
 
 // IsActive is false after SIGKILL.
@@ -89,7 +92,8 @@ func (s *Suspension) ReadEnvironment() []string {
 
 // HasPlainDescriptor reports whether a descriptor allows access, blocks, and needs no alignment or packets.
 func (s *Suspension) HasPlainDescriptor(descriptor int, access uint64) bool {
-	flags, err := strconv.ParseUint(getProcField(s.thread.readProcFile("fdinfo/"+strconv.Itoa(descriptor)), "flags"), 8, 64)
+	details := s.thread.readProcFile("fdinfo/" + strconv.Itoa(descriptor))
+	flags, err := strconv.ParseUint(getProcField(details, "flags"), 8, 64)
 	mode := flags & unix.O_ACCMODE
 	return err == nil && (mode == access || mode == unix.O_RDWR) && flags&(unix.O_NONBLOCK|unix.O_DIRECT|unix.O_PATH) == 0
 }
