@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"slices"
@@ -118,11 +119,27 @@ func TestReadRepairsTheDamageThatItMeets(t *testing.T) {
 	f.waitForCopies(oneCopyPerSite)
 }
 
+func TestParityRepairsABlobWhoseCopiesHaveTheSameBadSector(t *testing.T) {
+	f, data := newFixture(t, nodetest.Options{}, maintenance.Config{}), generateBytes(1, largeSize)
+	f.putObject("key", data)
+	for _, stored := range f.getBlob("key").Copies {
+		f.corruptLargeCopy(stored, 100)
+	}
+	actual, _, err := f.client.GetObject(f.ctx, bucketName, "key")
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(data, actual))
+	require.Eventually(t, func() bool {
+		problems, err := f.runFsck(true)
+		return err == nil && len(problems) == 0
+	}, time.Minute, 100*time.Millisecond)
+}
+
 func TestBlobWithoutAGoodCopyIsAnErrorAndIsKept(t *testing.T) {
 	f := newFixture(t, nodetest.Options{}, maintenance.Config{})
 	f.putObject("key", generateBytes(1, largeSize))
 	for _, stored := range f.getBlob("key").Copies {
 		f.corruptLargeCopy(stored, 100)
+		f.corruptLargeCopy(stored, 101+12<<10) // Two sectors of one stripe exceed the parity.
 	}
 	_, _, err := f.client.GetObject(f.ctx, bucketName, "key")
 	require.ErrorContains(t, err, "no copy")
