@@ -16,7 +16,7 @@
 | --- | --- |
 | Patch each: a timeout for the quota, no charge for the link, a check of provenance for sidecars | A step after the commit that can fail still needs a withdrawal. An uncharged link brings back [N24](bugs/n24-copies-exceeded-capacity.md), since repair writes each copy in full. Provenance cannot tell a stale index from a sidecar that another job made of the same input. |
 | Reservation rows that own the blob | Repair, collection, fsck, drains and backups each gain a kind of record. That was the reason to reject reservations in version 3. |
-| The node keeps a ticket for each file, as for stdout | The cheapest, and it would collect a crashed node's files. But a piece's files are on another node, a reused file is a copy, and each ticket's progress report lists all open ones, which is quadratic in 10,000 files. |
+| The node keeps a ticket for each file, as for stdout | The cheapest, and it would collect a crashed node's files; [built later](#files-in-batches) for ordinary tasks. But a piece's files are on another node, a reused file is a copy, and each ticket's progress report lists all open ones, which is quadratic in 10,000 files. |
 | **A reservation is only a lock, and the link renames a hidden object** | Chosen. |
 
 A blob's ID names its shard, so a record can be renamed only within one. The node therefore draws random names for the staged object until one hashes to the shard of the file's key:
@@ -96,8 +96,7 @@ The figures are seconds, and in brackets the CPU seconds of the nodes' own proce
 | The same bytes as one published file each | 9.5 (21.8), 11.2 (26.6), 12.6 (31.3), 12.2 (30.0) | 8.5 (16.4), 9.2 (17.9), 9.9 (19.2), 7.7 (14.8) |
 | One task with 5,000 files | 7.6 (18.6), 8.0 (20.6) | 6.1 (11.9), 5.5 (11.2) |
 
-The second column also has the other changes of version 4. The write of the staged object is the one step that is still made for each file, and I have not profiled it. Passing its ticket in the reservation,
-as a result does for stdout, would remove that commit and need no change to the locks.
+The second column also has the other changes of version 4, and precedes the batches below.
 
 For a minute, two loops of jobs overwrote 200 pairs of files, while one loop of jobs compared each pair and three loops of dry runs pinned the prefix:
 
@@ -108,3 +107,44 @@ For a minute, two loops of jobs overwrote 200 pairs of files, while one loop of 
 | The same, with the schedulers killed in turn | 0 in 28 | 15 | 223 and 1,603 ms |
 
 A link tests each queued hold against the shard's reservations. Both are bounded, but their product is 2^25, which I have not timed.
+
+## Files in batches
+
+With one file of 4 KB for each task, a job still took three to seven times as long as with the same bytes on stdout. The floor is one more row than stdout's three,
+because the task's empty stdout has a record too, and two more commits of latency for the whole job.
+
+| Cause | Change |
+| --- | --- |
+| A task with a file was void in its batch, and ran again alone | Up to 256 KiB of files travel in the runner's reply |
+| Creating, walking, linking and deleting the file took about 80 system calls | A redirection stays in memory until a process starts or a path is opened |
+| A redirection needed the interpreter, and on a large input lost the streaming decoder | A plain pipeline may redirect to a file in the output directory. `basename`, and a last `head` that leaves its input unread, need no process |
+| Each file was a commit of its node | The ticket travels with the result |
+| The scheduler looked each key up | It assumes a free key, and looks only after a refusal. The shard refuses a key that the job has written |
+| A batch of results spreads its files over all shards, so 128 shards would get one file in each entry | Concurrent batches share rounds, three at a time. Not measured with more than four shards |
+| Eleven rows on five replicas | Four, and two for each entry |
+
+The first design (b640b267) let the reservation write the staged object, so nothing else changed. Its profile showed the metadata nodes in Pebble's skip list and flushes:
+550 µs of CPU for a task against 148 for stdout, on a loaded machine. The rows were the staged record and its deletion, two copy rows written twice, the lock and its deletion, the publication, the record, and the empty stdout.
+
+The second (cdbfaa41) writes no staged object. The objection to reservations that own blobs was a new kind of record for all of maintenance. But the node keeps the ticket open until the link,
+and maintenance already leaves a write in progress alone. Only three entries end that protection: a report that closes the ticket, the writer's expiry, and a placement fence. Each first stages the file, and each has a mutant.
+One row holds all locks of an entry, and the job's state holds the sum of the linked files. So a repeated link can no longer prove that it has happened; it fails only after a restore, and the job's end compares the sum.
+
+A progress report is sent once for each writer and entry, so 10,000 files are not quadratic. Pieces, reused files and hidden files are still staged by their node.
+
+Two wrong guesses, which the fault tests found at once: I took a writer's ID to differ between shards. So one shard's report could reach another, where it would have closed open tickets, and two files of a task could get one ID.
+
+`mobula bench job --command files --costs`, beside 1,500 writes a second on 32 idle cores, three alternating runs. The earlier commit ran 30,000 inputs and the later 200,000, so fixed costs flatter the earlier ratio.
+The later one also has other changes of version 4, and I did not time these changes one by one.
+
+| | Before (cd8349f4) | After (7206f69b) |
+| --- | --- | --- |
+| Files, s | 4.3, 5.2, 7.4 | 7.9, 6.2, 6.0 |
+| Stdout, s | 1.6, 1.7, 2.0 | 4.8, 11.0, 4.5 |
+| Ratio | 2.7, 3.2, 3.7 | 1.65, 0.57, 1.35 |
+| Tasks with a file, a second | 4,100 to 7,000 | 25,400 to 33,100 |
+| µs for a task with a file: metadata; storage; sandbox; scheduler (medians) | 844; 1,145; 1,682; 88 | 236; 270; 108; 52 |
+| The same for stdout | 238; 340; 421; 22 | 202; 224; 94; 20 |
+
+I do not know why one run with stdout took 11 s. On four cores (`scripts/bench-outputs`), 2,000 tasks with three files took 1.8, 3.9 and 3.0 s before, and 0.66, 0.79 and 0.88 s after.
+200 tasks with a file of 4 MiB took 2.8 to 3.1 s before and 2.8 to 2.9 s after, which is what stdout takes.

@@ -110,12 +110,6 @@ func (a *Agent) reportWaiting(j *jobState, cause error) {
 	j.waiting, j.waitingSince = fmt.Sprintf("node %s cannot commit an output: %v", a.self.Name, cause), time.Now()
 }
 
-var closedChannel = func() chan struct{} {
-	closed := make(chan struct{})
-	close(closed)
-	return closed
-}()
-
 // joinStoreBatch moves a running attempt, which buffers bufferedSize bytes, to the storing state. It returns a
 // channel that is closed when the store is to start: at once, unless the job has queued tasks that end later anyway.
 func (a *Agent) joinStoreBatch(t *attempt, bufferedSize int64) <-chan struct{} {
@@ -124,7 +118,9 @@ func (a *Agent) joinStoreBatch(t *attempt, bufferedSize int64) <-chan struct{} {
 	// An attempt whose files have waited for a batch stores its stdout at once.
 	hasWaited := t.isStoring
 	if a.markStoring(t, bufferedSize); hasWaited {
-		return closedChannel
+		started := make(chan struct{})
+		close(started)
+		return started
 	}
 	if a.storeBatch == nil {
 		a.storeBatch = make(chan struct{})

@@ -153,10 +153,10 @@ func writeStagedObject(
 	file *jobpb.OutputFile, content *io.SectionReader,
 ) error {
 	writer, err := writeContent(ctx, objects, staged, destination, file, content)
-	defer writer.Close()
 	if err == nil {
 		_, err = writer.CommitObject(nil, nil)
 	}
+	writer.Close()
 	return err
 }
 

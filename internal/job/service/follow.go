@@ -31,12 +31,11 @@ const (
 	followInterval = 250 * time.Millisecond
 	// The wait doubles while no next row appears. The job's end interrupts it.
 	maxFollowInterval = 4 * time.Second
+	// maxFollowListingCount bounds the listings in memory. Afterwards a follower keeps only 8 bytes of each task.
+	maxFollowListingCount = 2
 	// maxFollowedKeyBytes bounds the row keys of one listing. The outputs of a larger job follow its end.
 	maxFollowedKeyBytes = 256 << 20
 )
-
-// followListings bounds the listings in memory. A follower keeps only 8 bytes of each task.
-var followListings = make(chan struct{}, 2)
 
 var (
 	errRowMissing   = errors.New("an earlier task has no row yet")
@@ -100,8 +99,8 @@ func (f *follower) waitForRows(ctx context.Context, duration time.Duration) erro
 
 func (f *follower) listTasks(ctx context.Context) error {
 	select {
-	case followListings <- struct{}{}:
-		defer func() { <-followListings }()
+	case f.followListings <- struct{}{}:
+		defer func() { <-f.followListings }()
 	case <-ctx.Done():
 		return ctx.Err()
 	}

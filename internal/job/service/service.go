@@ -26,11 +26,16 @@ type Service struct {
 	logger  *slog.Logger
 	// indexing lets concurrent listings share one pass over the jobs of earlier formats.
 	indexing singleflight.Group
+	// followListings has a token for each follower that lists its tasks.
+	followListings chan struct{}
 }
 
 // NewService returns a Service. It keeps no state.
 func NewService(objects *object.Service, logger *slog.Logger) *Service {
-	return &Service{objects: objects, images: imagestore.New(objects, logger), logger: logger}
+	return &Service{
+		objects: objects, images: imagestore.New(objects, logger), logger: logger,
+		followListings: make(chan struct{}, maxFollowListingCount),
+	}
 }
 
 // isVisible also compares the owner's name, because an unnoticed rollback of the control group repeats user IDs.
