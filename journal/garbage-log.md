@@ -53,6 +53,28 @@ An overwrite costs 0.82 times what it did, and about as much as a new key. A new
 The delete's third fewer rows do not show beside the noise. The guess was that rows set its cost. In runs this short every row is in a memtable and nothing is compacted, which may explain it; that was not checked.
 The aims of 0.6, 0.4 and 0.5 times are missed. About 200 µs of each figure is the gateway and 70 to 100 µs the stores, which no change of the shard reaches.
 
+## The steady state of a full shard
+
+One replica with 19 million records over 1,200 nodes, and its share of 15,000 PUTs a second on a simulated clock. One run each, on a machine at a load average of about 130.
+CPU in µs, and table bytes, for a PUT with its deletion, collection and compactions:
+
+    CGO_ENABLED=0 go test ./test/scale -run - -bench SteadyState -benchtime 1x -timeout 1h -records 19000000 -cache-bytes 195000000
+
+| Until minute | 2 | 4 | 6 | 8 | 10 | 12 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before these changes | 155; 3,455 | 146; 3,066 | 162; 3,178 | 194; 3,764 | 299; 6,877 | 241; 4,708 |
+| Now | 116; 2,892 | 127; 2,561 | 126; 2,720 | 134; 2,490 | 146; 2,702 | 189; 4,271 |
+
+With `-steady-duration 72m`, now:
+
+| Until minute | 12 | 24 | 36 | 48 | 60 | 72 |
+| --- | --- | --- | --- | --- | --- | --- |
+| | 159; 2,977 | 189; 3,546 | 210; 3,694 | 195; 3,794 | 195; 3,615 | 224; 3,536 |
+
+So the cost is 30% lower over the first twelve minutes, and is level from about the 24th. Five replicas then take about 1 ms for a PUT, or 15 cores at 15,000 a second,
+three times the figure of an empty shard. Six 4-core servers cannot hold that beside their gateways (extrapolated from a loaded machine). No cluster was run for ten minutes.
+The next step is a profile of this benchmark; the guess is compactions of the copy index, and the overwrite's read from the last level.
+
 ## Not built
 
 | Option | Why not |
