@@ -1113,6 +1113,7 @@ type Command struct {
 	//	*Command_ChangeTopology
 	//	*Command_SetVersioning
 	//	*Command_SetLifecycle
+	//	*Command_SetObjectLock
 	//	*Command_SetNodeCordon
 	//	*Command_AmendMap
 	//	*Command_SetSetting
@@ -1366,6 +1367,15 @@ func (x *Command) GetSetLifecycle() *Bucket {
 	return nil
 }
 
+func (x *Command) GetSetObjectLock() *Bucket {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_SetObjectLock); ok {
+			return x.SetObjectLock
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetSetNodeCordon() *Node {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_SetNodeCordon); ok {
@@ -1453,7 +1463,7 @@ type Command_SetDataSites struct {
 }
 
 type Command_CreateBucket struct {
-	// name, owner_id and created_unix_ms.
+	// name, owner_id and created_unix_ms, and object_lock with versioning.
 	CreateBucket *Bucket `protobuf:"bytes,8,opt,name=create_bucket,json=createBucket,proto3,oneof"`
 }
 
@@ -1511,6 +1521,11 @@ type Command_SetVersioning struct {
 type Command_SetLifecycle struct {
 	// id and lifecycle_rules.
 	SetLifecycle *Bucket `protobuf:"bytes,51,opt,name=set_lifecycle,json=setLifecycle,proto3,oneof"`
+}
+
+type Command_SetObjectLock struct {
+	// id and object_lock.
+	SetObjectLock *Bucket `protobuf:"bytes,570,opt,name=set_object_lock,json=setObjectLock,proto3,oneof"`
 }
 
 type Command_SetNodeCordon struct {
@@ -1578,6 +1593,8 @@ func (*Command_ChangeTopology) isCommand_Operation() {}
 func (*Command_SetVersioning) isCommand_Operation() {}
 
 func (*Command_SetLifecycle) isCommand_Operation() {}
+
+func (*Command_SetObjectLock) isCommand_Operation() {}
 
 func (*Command_SetNodeCordon) isCommand_Operation() {}
 
@@ -2446,7 +2463,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x0fexpired_unix_ms\x18\x05 \x01(\x03R\rexpiredUnixMs\"M\n" +
 	"\fFinalization\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
-	"\rignored_nodes\x18\x02 \x03(\aR\fignoredNodes\"\xb5\x0e\n" +
+	"\rignored_nodes\x18\x02 \x03(\aR\fignoredNodes\"\xf8\x0e\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -2474,7 +2491,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\rchange_access\x18\x1e \x01(\v2\x1c.mobula.cluster.AccessChangeH\x00R\fchangeAccess\x12I\n" +
 	"\x0fchange_topology\x18( \x01(\v2\x1e.mobula.cluster.TopologyChangeH\x00R\x0echangeTopology\x12?\n" +
 	"\x0eset_versioning\x182 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetVersioning\x12=\n" +
-	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycle\x12>\n" +
+	"\rset_lifecycle\x183 \x01(\v2\x16.mobula.cluster.BucketH\x00R\fsetLifecycle\x12A\n" +
+	"\x0fset_object_lock\x18\xba\x04 \x01(\v2\x16.mobula.cluster.BucketH\x00R\rsetObjectLock\x12>\n" +
 	"\x0fset_node_cordon\x18< \x01(\v2\x14.mobula.cluster.NodeH\x00R\rsetNodeCordon\x12\x1d\n" +
 	"\tamend_map\x18* \x01(\fH\x00R\bamendMap\x12B\n" +
 	"\vset_setting\x18= \x01(\v2\x1f.mobula.cluster.OperatorSettingH\x00R\n" +
@@ -2631,32 +2649,33 @@ var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	9,  // 28: mobula.cluster.Command.change_topology:type_name -> mobula.cluster.TopologyChange
 	28, // 29: mobula.cluster.Command.set_versioning:type_name -> mobula.cluster.Bucket
 	28, // 30: mobula.cluster.Command.set_lifecycle:type_name -> mobula.cluster.Bucket
-	25, // 31: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
-	32, // 32: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
-	7,  // 33: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
-	10, // 34: mobula.cluster.Command.set_maintenance:type_name -> mobula.cluster.MaintenanceChange
-	11, // 35: mobula.cluster.Command.finalize_upgrade:type_name -> mobula.cluster.Finalization
-	3,  // 36: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
-	12, // 37: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
-	14, // 38: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
-	13, // 39: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
-	4,  // 40: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
-	34, // 41: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
-	34, // 42: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
-	0,  // 43: mobula.cluster.LivenessEntry.slowness:type_name -> mobula.cluster.Slowness
-	19, // 44: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
-	20, // 45: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
-	14, // 46: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
-	19, // 47: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
-	4,  // 48: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
-	21, // 49: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
-	4,  // 50: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
-	6,  // 51: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	28, // 31: mobula.cluster.Command.set_object_lock:type_name -> mobula.cluster.Bucket
+	25, // 32: mobula.cluster.Command.set_node_cordon:type_name -> mobula.cluster.Node
+	32, // 33: mobula.cluster.Command.set_setting:type_name -> mobula.cluster.OperatorSetting
+	7,  // 34: mobula.cluster.Command.resume_keys:type_name -> mobula.cluster.KeySelection
+	10, // 35: mobula.cluster.Command.set_maintenance:type_name -> mobula.cluster.MaintenanceChange
+	11, // 36: mobula.cluster.Command.finalize_upgrade:type_name -> mobula.cluster.Finalization
+	3,  // 37: mobula.cluster.Outcome.row:type_name -> mobula.cluster.Row
+	12, // 38: mobula.cluster.ProposeRequest.command:type_name -> mobula.cluster.Command
+	14, // 39: mobula.cluster.ProposeRequest.cursor:type_name -> mobula.cluster.MapCursor
+	13, // 40: mobula.cluster.ProposeResponse.outcome:type_name -> mobula.cluster.Outcome
+	4,  // 41: mobula.cluster.ProposeResponse.delta:type_name -> mobula.cluster.MapDelta
+	34, // 42: mobula.cluster.Heartbeat.status:type_name -> mobula.cluster.NodeStatus
+	34, // 43: mobula.cluster.LivenessEntry.status:type_name -> mobula.cluster.NodeStatus
+	0,  // 44: mobula.cluster.LivenessEntry.slowness:type_name -> mobula.cluster.Slowness
+	19, // 45: mobula.cluster.LivenessDelta.cursor:type_name -> mobula.cluster.LivenessCursor
+	20, // 46: mobula.cluster.LivenessDelta.entries:type_name -> mobula.cluster.LivenessEntry
+	14, // 47: mobula.cluster.WatchRequest.map:type_name -> mobula.cluster.MapCursor
+	19, // 48: mobula.cluster.WatchRequest.liveness:type_name -> mobula.cluster.LivenessCursor
+	4,  // 49: mobula.cluster.WatchResponse.map:type_name -> mobula.cluster.MapDelta
+	21, // 50: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
+	4,  // 51: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
+	6,  // 52: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }
@@ -2698,6 +2717,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_ChangeTopology)(nil),
 		(*Command_SetVersioning)(nil),
 		(*Command_SetLifecycle)(nil),
+		(*Command_SetObjectLock)(nil),
 		(*Command_SetNodeCordon)(nil),
 		(*Command_AmendMap)(nil),
 		(*Command_SetSetting)(nil),

@@ -128,6 +128,55 @@ func (NodeState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{1}
 }
 
+type RetentionMode int32
+
+const (
+	RetentionMode_RETENTION_MODE_NONE       RetentionMode = 0
+	RetentionMode_RETENTION_MODE_GOVERNANCE RetentionMode = 1
+	RetentionMode_RETENTION_MODE_COMPLIANCE RetentionMode = 2
+)
+
+// Enum value maps for RetentionMode.
+var (
+	RetentionMode_name = map[int32]string{
+		0: "RETENTION_MODE_NONE",
+		1: "RETENTION_MODE_GOVERNANCE",
+		2: "RETENTION_MODE_COMPLIANCE",
+	}
+	RetentionMode_value = map[string]int32{
+		"RETENTION_MODE_NONE":       0,
+		"RETENTION_MODE_GOVERNANCE": 1,
+		"RETENTION_MODE_COMPLIANCE": 2,
+	}
+)
+
+func (x RetentionMode) Enum() *RetentionMode {
+	p := new(RetentionMode)
+	*p = x
+	return p
+}
+
+func (x RetentionMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RetentionMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_cluster_clusterpb_map_proto_enumTypes[2].Descriptor()
+}
+
+func (RetentionMode) Type() protoreflect.EnumType {
+	return &file_internal_cluster_clusterpb_map_proto_enumTypes[2]
+}
+
+func (x RetentionMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RetentionMode.Descriptor instead.
+func (RetentionMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{2}
+}
+
 type Versioning int32
 
 const (
@@ -161,11 +210,11 @@ func (x Versioning) String() string {
 }
 
 func (Versioning) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_cluster_clusterpb_map_proto_enumTypes[2].Descriptor()
+	return file_internal_cluster_clusterpb_map_proto_enumTypes[3].Descriptor()
 }
 
 func (Versioning) Type() protoreflect.EnumType {
-	return &file_internal_cluster_clusterpb_map_proto_enumTypes[2]
+	return &file_internal_cluster_clusterpb_map_proto_enumTypes[3]
 }
 
 func (x Versioning) Number() protoreflect.EnumNumber {
@@ -174,7 +223,7 @@ func (x Versioning) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Versioning.Descriptor instead.
 func (Versioning) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{3}
 }
 
 type Node struct {
@@ -680,8 +729,10 @@ type User struct {
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Administrator bool                   `protobuf:"varint,3,opt,name=administrator,proto3" json:"administrator,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Never stored. The authenticator sets it for a request that a read-only key has signed.
+	HasReadOnlyKey bool `protobuf:"varint,570,opt,name=has_read_only_key,json=hasReadOnlyKey,proto3" json:"has_read_only_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *User) Reset() {
@@ -735,6 +786,13 @@ func (x *User) GetAdministrator() bool {
 	return false
 }
 
+func (x *User) GetHasReadOnlyKey() bool {
+	if x != nil {
+		return x.HasReadOnlyKey
+	}
+	return false
+}
+
 type AccessKey struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -745,7 +803,9 @@ type AccessKey struct {
 	// Zero for the key that `mobula init` generated.
 	CreatedUnixMs int64 `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// A recovery may have undone its revocation. The key is refused until an administrator resumes it.
-	IsSuspended   bool `protobuf:"varint,30,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	IsSuspended bool `protobuf:"varint,30,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// The key changes nothing. Since format version 4.
+	IsReadOnly    bool `protobuf:"varint,570,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -822,6 +882,13 @@ func (x *AccessKey) GetIsSuspended() bool {
 	return false
 }
 
+func (x *AccessKey) GetIsReadOnly() bool {
+	if x != nil {
+		return x.IsReadOnly
+	}
+	return false
+}
+
 type Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Never reused.
@@ -843,8 +910,10 @@ type Bucket struct {
 	LifecycleRules []*LifecycleRule `protobuf:"bytes,31,rep,name=lifecycle_rules,json=lifecycleRules,proto3" json:"lifecycle_rules,omitempty"`
 	// Replaces lifecycle_rules in a BackupAmendment, which must fit in one message.
 	LifecycleDigest []byte `protobuf:"bytes,32,opt,name=lifecycle_digest,json=lifecycleDigest,proto3" json:"lifecycle_digest,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Set once Object Lock is enabled, which is final. A change increments the generation. Since format version 4.
+	ObjectLock    *ObjectLock `protobuf:"bytes,33,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Bucket) Reset() {
@@ -954,6 +1023,74 @@ func (x *Bucket) GetLifecycleDigest() []byte {
 	return nil
 }
 
+func (x *Bucket) GetObjectLock() *ObjectLock {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
+}
+
+// ObjectLock has a bucket's default retention, if any. A mode has either days or years.
+type ObjectLock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Mode          RetentionMode          `protobuf:"varint,1,opt,name=mode,proto3,enum=mobula.cluster.RetentionMode" json:"mode,omitempty"`
+	Days          uint32                 `protobuf:"varint,2,opt,name=days,proto3" json:"days,omitempty"`
+	Years         uint32                 `protobuf:"varint,3,opt,name=years,proto3" json:"years,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ObjectLock) Reset() {
+	*x = ObjectLock{}
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectLock) ProtoMessage() {}
+
+func (x *ObjectLock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectLock.ProtoReflect.Descriptor instead.
+func (*ObjectLock) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ObjectLock) GetMode() RetentionMode {
+	if x != nil {
+		return x.Mode
+	}
+	return RetentionMode_RETENTION_MODE_NONE
+}
+
+func (x *ObjectLock) GetDays() uint32 {
+	if x != nil {
+		return x.Days
+	}
+	return 0
+}
+
+func (x *ObjectLock) GetYears() uint32 {
+	if x != nil {
+		return x.Years
+	}
+	return 0
+}
+
 // LifecycleRule is the supported part of an S3 lifecycle rule. Zero days mean no such action.
 type LifecycleRule struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -966,14 +1103,16 @@ type LifecycleRule struct {
 	ExpireDeleteMarkers  bool   `protobuf:"varint,6,opt,name=expire_delete_markers,json=expireDeleteMarkers,proto3" json:"expire_delete_markers,omitempty"`
 	AbortUploadDays      uint32 `protobuf:"varint,7,opt,name=abort_upload_days,json=abortUploadDays,proto3" json:"abort_upload_days,omitempty"`
 	// The client gave the prefix as Rule.Prefix instead of in Rule.Filter.
-	LegacyPrefix  bool `protobuf:"varint,8,opt,name=legacy_prefix,json=legacyPrefix,proto3" json:"legacy_prefix,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LegacyPrefix bool `protobuf:"varint,8,opt,name=legacy_prefix,json=legacyPrefix,proto3" json:"legacy_prefix,omitempty"`
+	// The age at which a current version expires. Since format version 4.
+	ExpirationDays uint32 `protobuf:"varint,9,opt,name=expiration_days,json=expirationDays,proto3" json:"expiration_days,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LifecycleRule) Reset() {
 	*x = LifecycleRule{}
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1124,7 @@ func (x *LifecycleRule) String() string {
 func (*LifecycleRule) ProtoMessage() {}
 
 func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[7]
+	mi := &file_internal_cluster_clusterpb_map_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1137,7 @@ func (x *LifecycleRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifecycleRule.ProtoReflect.Descriptor instead.
 func (*LifecycleRule) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{7}
+	return file_internal_cluster_clusterpb_map_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LifecycleRule) GetId() string {
@@ -1055,6 +1194,13 @@ func (x *LifecycleRule) GetLegacyPrefix() bool {
 		return x.LegacyPrefix
 	}
 	return false
+}
+
+func (x *LifecycleRule) GetExpirationDays() uint32 {
+	if x != nil {
+		return x.ExpirationDays
+	}
+	return 0
 }
 
 var File_internal_cluster_clusterpb_map_proto protoreflect.FileDescriptor
@@ -1116,18 +1262,21 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\n" +
 	"SizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"P\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"|\n" +
 	"\x04User\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
-	"\radministrator\x18\x03 \x01(\bR\radministrator\"\xbc\x01\n" +
+	"\radministrator\x18\x03 \x01(\bR\radministrator\x12*\n" +
+	"\x11has_read_only_key\x18\xba\x04 \x01(\bR\x0ehasReadOnlyKey\"\xdf\x01\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12#\n" +
 	"\rsealed_secret\x18\x05 \x01(\fR\fsealedSecret\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\x04R\x06userId\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12!\n" +
-	"\fis_suspended\x18\x1e \x01(\bR\visSuspended\"\xbd\x03\n" +
+	"\fis_suspended\x18\x1e \x01(\bR\visSuspended\x12!\n" +
+	"\fis_read_only\x18\xba\x04 \x01(\bR\n" +
+	"isReadOnly\"\xfa\x03\n" +
 	"\x06Bucket\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x19\n" +
@@ -1143,7 +1292,14 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"versioning\x18\x1e \x01(\x0e2\x1a.mobula.cluster.VersioningR\n" +
 	"versioning\x12F\n" +
 	"\x0flifecycle_rules\x18\x1f \x03(\v2\x1d.mobula.cluster.LifecycleRuleR\x0elifecycleRules\x12)\n" +
-	"\x10lifecycle_digest\x18  \x01(\fR\x0flifecycleDigest\"\xb5\x02\n" +
+	"\x10lifecycle_digest\x18  \x01(\fR\x0flifecycleDigest\x12;\n" +
+	"\vobject_lock\x18! \x01(\v2\x1a.mobula.cluster.ObjectLockR\n" +
+	"objectLock\"i\n" +
+	"\n" +
+	"ObjectLock\x121\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x1d.mobula.cluster.RetentionModeR\x04mode\x12\x12\n" +
+	"\x04days\x18\x02 \x01(\rR\x04days\x12\x14\n" +
+	"\x05years\x18\x03 \x01(\rR\x05years\"\xde\x02\n" +
 	"\rLifecycleRule\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x18\n" +
@@ -1152,7 +1308,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x16newer_noncurrent_count\x18\x05 \x01(\rR\x14newerNoncurrentCount\x122\n" +
 	"\x15expire_delete_markers\x18\x06 \x01(\bR\x13expireDeleteMarkers\x12*\n" +
 	"\x11abort_upload_days\x18\a \x01(\rR\x0fabortUploadDays\x12#\n" +
-	"\rlegacy_prefix\x18\b \x01(\bR\flegacyPrefix*g\n" +
+	"\rlegacy_prefix\x18\b \x01(\bR\flegacyPrefix\x12'\n" +
+	"\x0fexpiration_days\x18\t \x01(\rR\x0eexpirationDays*g\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fROLE_GATEWAY\x10\x01\x12\x11\n" +
@@ -1162,7 +1319,11 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\tNodeState\x12\x15\n" +
 	"\x11NODE_STATE_ACTIVE\x10\x00\x12\x17\n" +
 	"\x13NODE_STATE_DRAINING\x10\x01\x12\x16\n" +
-	"\x12NODE_STATE_REMOVED\x10\x02*\\\n" +
+	"\x12NODE_STATE_REMOVED\x10\x02*f\n" +
+	"\rRetentionMode\x12\x17\n" +
+	"\x13RETENTION_MODE_NONE\x10\x00\x12\x1d\n" +
+	"\x19RETENTION_MODE_GOVERNANCE\x10\x01\x12\x1d\n" +
+	"\x19RETENTION_MODE_COMPLIANCE\x10\x02*\\\n" +
 	"\n" +
 	"Versioning\x12\x1c\n" +
 	"\x18VERSIONING_NEVER_ENABLED\x10\x00\x12\x16\n" +
@@ -1181,34 +1342,38 @@ func file_internal_cluster_clusterpb_map_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_clusterpb_map_proto_rawDescData
 }
 
-var file_internal_cluster_clusterpb_map_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_cluster_clusterpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_cluster_clusterpb_map_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_cluster_clusterpb_map_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_cluster_clusterpb_map_proto_goTypes = []any{
 	(Role)(0),             // 0: mobula.cluster.Role
 	(NodeState)(0),        // 1: mobula.cluster.NodeState
-	(Versioning)(0),       // 2: mobula.cluster.Versioning
-	(*Node)(nil),          // 3: mobula.cluster.Node
-	(*NodeStatus)(nil),    // 4: mobula.cluster.NodeStatus
-	(*SingleCopies)(nil),  // 5: mobula.cluster.SingleCopies
-	(*ProgramList)(nil),   // 6: mobula.cluster.ProgramList
-	(*User)(nil),          // 7: mobula.cluster.User
-	(*AccessKey)(nil),     // 8: mobula.cluster.AccessKey
-	(*Bucket)(nil),        // 9: mobula.cluster.Bucket
-	(*LifecycleRule)(nil), // 10: mobula.cluster.LifecycleRule
-	nil,                   // 11: mobula.cluster.ProgramList.SizesEntry
+	(RetentionMode)(0),    // 2: mobula.cluster.RetentionMode
+	(Versioning)(0),       // 3: mobula.cluster.Versioning
+	(*Node)(nil),          // 4: mobula.cluster.Node
+	(*NodeStatus)(nil),    // 5: mobula.cluster.NodeStatus
+	(*SingleCopies)(nil),  // 6: mobula.cluster.SingleCopies
+	(*ProgramList)(nil),   // 7: mobula.cluster.ProgramList
+	(*User)(nil),          // 8: mobula.cluster.User
+	(*AccessKey)(nil),     // 9: mobula.cluster.AccessKey
+	(*Bucket)(nil),        // 10: mobula.cluster.Bucket
+	(*ObjectLock)(nil),    // 11: mobula.cluster.ObjectLock
+	(*LifecycleRule)(nil), // 12: mobula.cluster.LifecycleRule
+	nil,                   // 13: mobula.cluster.ProgramList.SizesEntry
 }
 var file_internal_cluster_clusterpb_map_proto_depIdxs = []int32{
 	0,  // 0: mobula.cluster.Node.roles:type_name -> mobula.cluster.Role
 	1,  // 1: mobula.cluster.Node.state:type_name -> mobula.cluster.NodeState
-	5,  // 2: mobula.cluster.NodeStatus.single_copies:type_name -> mobula.cluster.SingleCopies
-	11, // 3: mobula.cluster.ProgramList.sizes:type_name -> mobula.cluster.ProgramList.SizesEntry
-	2,  // 4: mobula.cluster.Bucket.versioning:type_name -> mobula.cluster.Versioning
-	10, // 5: mobula.cluster.Bucket.lifecycle_rules:type_name -> mobula.cluster.LifecycleRule
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	6,  // 2: mobula.cluster.NodeStatus.single_copies:type_name -> mobula.cluster.SingleCopies
+	13, // 3: mobula.cluster.ProgramList.sizes:type_name -> mobula.cluster.ProgramList.SizesEntry
+	3,  // 4: mobula.cluster.Bucket.versioning:type_name -> mobula.cluster.Versioning
+	12, // 5: mobula.cluster.Bucket.lifecycle_rules:type_name -> mobula.cluster.LifecycleRule
+	11, // 6: mobula.cluster.Bucket.object_lock:type_name -> mobula.cluster.ObjectLock
+	2,  // 7: mobula.cluster.ObjectLock.mode:type_name -> mobula.cluster.RetentionMode
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_map_proto_init() }
@@ -1221,8 +1386,8 @@ func file_internal_cluster_clusterpb_map_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_clusterpb_map_proto_rawDesc), len(file_internal_cluster_clusterpb_map_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   9,
+			NumEnums:      4,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -117,6 +117,7 @@ const (
 	Code_CODE_NO_SUCH_VERSION     Code = 50
 	// The version is a delete marker, which accompanies the code.
 	Code_CODE_DELETE_MARKER Code = 51
+	Code_CODE_LOCKED        Code = 570
 	// Another attempt of the invocation has written the version that accompanies the code.
 	Code_CODE_ALREADY_APPLIED Code = 71
 	// This attempt is not applied, and the outcome of the others is not known.
@@ -161,6 +162,7 @@ var (
 		17:  "CODE_BLOB_CHANGED",
 		50:  "CODE_NO_SUCH_VERSION",
 		51:  "CODE_DELETE_MARKER",
+		570: "CODE_LOCKED",
 		71:  "CODE_ALREADY_APPLIED",
 		72:  "CODE_ATTEMPT_VOID",
 		73:  "CODE_OVERTAKEN",
@@ -196,6 +198,7 @@ var (
 		"CODE_BLOB_CHANGED":        17,
 		"CODE_NO_SUCH_VERSION":     50,
 		"CODE_DELETE_MARKER":       51,
+		"CODE_LOCKED":              570,
 		"CODE_ALREADY_APPLIED":     71,
 		"CODE_ATTEMPT_VOID":        72,
 		"CODE_OVERTAKEN":           73,
@@ -855,6 +858,8 @@ type Mutation struct {
 	//	*Mutation_CommitResult
 	//	*Mutation_CommitBatch
 	//	*Mutation_SetTags
+	//	*Mutation_SetLock
+	//	*Mutation_SetLifecycleCursor
 	//	*Mutation_FenceBucket
 	//	*Mutation_DeletePrefix
 	//	*Mutation_CreateUpload
@@ -993,6 +998,24 @@ func (x *Mutation) GetSetTags() *SetTags {
 		}
 	}
 	return nil
+}
+
+func (x *Mutation) GetSetLock() *SetLock {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetLock); ok {
+			return x.SetLock
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetSetLifecycleCursor() string {
+	if x != nil {
+		if x, ok := x.Operation.(*Mutation_SetLifecycleCursor); ok {
+			return x.SetLifecycleCursor
+		}
+	}
+	return ""
 }
 
 func (x *Mutation) GetFenceBucket() *FenceBucket {
@@ -1295,6 +1318,15 @@ type Mutation_SetTags struct {
 	SetTags *SetTags `protobuf:"bytes,7,opt,name=set_tags,json=setTags,proto3,oneof"`
 }
 
+type Mutation_SetLock struct {
+	SetLock *SetLock `protobuf:"bytes,570,opt,name=set_lock,json=setLock,proto3,oneof"`
+}
+
+type Mutation_SetLifecycleCursor struct {
+	// As BucketState.lifecycle_cursor.
+	SetLifecycleCursor string `protobuf:"bytes,571,opt,name=set_lifecycle_cursor,json=setLifecycleCursor,proto3,oneof"`
+}
+
 type Mutation_FenceBucket struct {
 	FenceBucket *FenceBucket `protobuf:"bytes,8,opt,name=fence_bucket,json=fenceBucket,proto3,oneof"`
 }
@@ -1427,6 +1459,10 @@ func (*Mutation_CommitBatch) isMutation_Operation() {}
 
 func (*Mutation_SetTags) isMutation_Operation() {}
 
+func (*Mutation_SetLock) isMutation_Operation() {}
+
+func (*Mutation_SetLifecycleCursor) isMutation_Operation() {}
+
 func (*Mutation_FenceBucket) isMutation_Operation() {}
 
 func (*Mutation_DeletePrefix) isMutation_Operation() {}
@@ -1555,7 +1591,8 @@ type DeleteObject struct {
 	VersionId string  `protobuf:"bytes,20,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	Expiry    *Expiry `protobuf:"bytes,21,opt,name=expiry,proto3" json:"expiry,omitempty"`
 	// The request names this key and version more than once, so each condition has a fence of its own.
-	IsRepeated    bool `protobuf:"varint,22,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	IsRepeated    bool          `protobuf:"varint,22,opt,name=is_repeated,json=isRepeated,proto3" json:"is_repeated,omitempty"`
+	LockOverride  *LockOverride `protobuf:"bytes,23,opt,name=lock_override,json=lockOverride,proto3" json:"lock_override,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1625,6 +1662,137 @@ func (x *DeleteObject) GetIsRepeated() bool {
 	return false
 }
 
+func (x *DeleteObject) GetLockOverride() *LockOverride {
+	if x != nil {
+		return x.LockOverride
+	}
+	return nil
+}
+
+// LockOverride has the grounds on which a retention may not apply. Without it, every retention does.
+type LockOverride struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	BypassesGovernance bool                   `protobuf:"varint,1,opt,name=bypasses_governance,json=bypassesGovernance,proto3" json:"bypasses_governance,omitempty"`
+	// A time that the clocks of most of the shard's answering replicas have reached, or zero.
+	ReachedUnixMs int64 `protobuf:"varint,2,opt,name=reached_unix_ms,json=reachedUnixMs,proto3" json:"reached_unix_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LockOverride) Reset() {
+	*x = LockOverride{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LockOverride) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LockOverride) ProtoMessage() {}
+
+func (x *LockOverride) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LockOverride.ProtoReflect.Descriptor instead.
+func (*LockOverride) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LockOverride) GetBypassesGovernance() bool {
+	if x != nil {
+		return x.BypassesGovernance
+	}
+	return false
+}
+
+func (x *LockOverride) GetReachedUnixMs() int64 {
+	if x != nil {
+		return x.ReachedUnixMs
+	}
+	return 0
+}
+
+// SetLock changes a version's legal hold if lock has one, and otherwise its retention.
+type SetLock struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty for the current version.
+	VersionId     string        `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Lock          *Lock         `protobuf:"bytes,3,opt,name=lock,proto3" json:"lock,omitempty"`
+	LockOverride  *LockOverride `protobuf:"bytes,4,opt,name=lock_override,json=lockOverride,proto3" json:"lock_override,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetLock) Reset() {
+	*x = SetLock{}
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetLock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetLock) ProtoMessage() {}
+
+func (x *SetLock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetLock.ProtoReflect.Descriptor instead.
+func (*SetLock) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *SetLock) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *SetLock) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *SetLock) GetLock() *Lock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *SetLock) GetLockOverride() *LockOverride {
+	if x != nil {
+		return x.LockOverride
+	}
+	return nil
+}
+
 // Expiry makes a lifecycle rule's deletion conditional on the version as the rule saw it.
 type Expiry struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1633,13 +1801,16 @@ type Expiry struct {
 	NoncurrentUnixMs int64 `protobuf:"varint,2,opt,name=noncurrent_unix_ms,json=noncurrentUnixMs,proto3" json:"noncurrent_unix_ms,omitempty"`
 	// The key must have at least this many newer noncurrent versions.
 	NewerNoncurrentCount uint32 `protobuf:"varint,3,opt,name=newer_noncurrent_count,json=newerNoncurrentCount,proto3" json:"newer_noncurrent_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Instead of the above, in a deletion without a version ID: these fields of the current version.
+	Index          uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	ModifiedUnixMs int64  `protobuf:"varint,5,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1651,7 +1822,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1664,7 +1835,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Expiry) GetOrdinal() uint64 {
@@ -1688,6 +1859,20 @@ func (x *Expiry) GetNewerNoncurrentCount() uint32 {
 	return 0
 }
 
+func (x *Expiry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Expiry) GetModifiedUnixMs() int64 {
+	if x != nil {
+		return x.ModifiedUnixMs
+	}
+	return 0
+}
+
 type CommitResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Result        *TaskResult            `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
@@ -1698,7 +1883,7 @@ type CommitResult struct {
 
 func (x *CommitResult) Reset() {
 	*x = CommitResult{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1710,7 +1895,7 @@ func (x *CommitResult) String() string {
 func (*CommitResult) ProtoMessage() {}
 
 func (x *CommitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1723,7 +1908,7 @@ func (x *CommitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResult.ProtoReflect.Descriptor instead.
 func (*CommitResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitResult) GetResult() *TaskResult {
@@ -1753,7 +1938,7 @@ type IndexJobs struct {
 
 func (x *IndexJobs) Reset() {
 	*x = IndexJobs{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1950,7 @@ func (x *IndexJobs) String() string {
 func (*IndexJobs) ProtoMessage() {}
 
 func (x *IndexJobs) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1963,7 @@ func (x *IndexJobs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexJobs.ProtoReflect.Descriptor instead.
 func (*IndexJobs) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *IndexJobs) GetJobs() []*Job {
@@ -1813,7 +1998,7 @@ type ResultBatch struct {
 
 func (x *ResultBatch) Reset() {
 	*x = ResultBatch{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2010,7 @@ func (x *ResultBatch) String() string {
 func (*ResultBatch) ProtoMessage() {}
 
 func (x *ResultBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2023,7 @@ func (x *ResultBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultBatch.ProtoReflect.Descriptor instead.
 func (*ResultBatch) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResultBatch) GetJobId() string {
@@ -1914,7 +2099,7 @@ type NewResult struct {
 
 func (x *NewResult) Reset() {
 	*x = NewResult{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1926,7 +2111,7 @@ func (x *NewResult) String() string {
 func (*NewResult) ProtoMessage() {}
 
 func (x *NewResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1939,7 +2124,7 @@ func (x *NewResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewResult.ProtoReflect.Descriptor instead.
 func (*NewResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *NewResult) GetTask() []byte {
@@ -2065,7 +2250,7 @@ type FileBatch struct {
 
 func (x *FileBatch) Reset() {
 	*x = FileBatch{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2262,7 @@ func (x *FileBatch) String() string {
 func (*FileBatch) ProtoMessage() {}
 
 func (x *FileBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2275,7 @@ func (x *FileBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileBatch.ProtoReflect.Descriptor instead.
 func (*FileBatch) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FileBatch) GetJobId() string {
@@ -2177,7 +2362,7 @@ type WriterReport struct {
 
 func (x *WriterReport) Reset() {
 	*x = WriterReport{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2374,7 @@ func (x *WriterReport) String() string {
 func (*WriterReport) ProtoMessage() {}
 
 func (x *WriterReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2387,7 @@ func (x *WriterReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriterReport.ProtoReflect.Descriptor instead.
 func (*WriterReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WriterReport) GetWriter() uint64 {
@@ -2245,7 +2430,7 @@ type UnlinkedFiles struct {
 
 func (x *UnlinkedFiles) Reset() {
 	*x = UnlinkedFiles{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2442,7 @@ func (x *UnlinkedFiles) String() string {
 func (*UnlinkedFiles) ProtoMessage() {}
 
 func (x *UnlinkedFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2455,7 @@ func (x *UnlinkedFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnlinkedFiles.ProtoReflect.Descriptor instead.
 func (*UnlinkedFiles) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *UnlinkedFiles) GetFiles() []*StagedFile {
@@ -2308,7 +2493,7 @@ type StagedFile struct {
 
 func (x *StagedFile) Reset() {
 	*x = StagedFile{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2505,7 @@ func (x *StagedFile) String() string {
 func (*StagedFile) ProtoMessage() {}
 
 func (x *StagedFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2518,7 @@ func (x *StagedFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StagedFile.ProtoReflect.Descriptor instead.
 func (*StagedFile) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StagedFile) GetKey() string {
@@ -2411,7 +2596,7 @@ type SetTags struct {
 
 func (x *SetTags) Reset() {
 	*x = SetTags{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2423,7 +2608,7 @@ func (x *SetTags) String() string {
 func (*SetTags) ProtoMessage() {}
 
 func (x *SetTags) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2436,7 +2621,7 @@ func (x *SetTags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetTags.ProtoReflect.Descriptor instead.
 func (*SetTags) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SetTags) GetKey() string {
@@ -2471,7 +2656,7 @@ type FenceBucket struct {
 
 func (x *FenceBucket) Reset() {
 	*x = FenceBucket{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2668,7 @@ func (x *FenceBucket) String() string {
 func (*FenceBucket) ProtoMessage() {}
 
 func (x *FenceBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2681,7 @@ func (x *FenceBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceBucket.ProtoReflect.Descriptor instead.
 func (*FenceBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FenceBucket) GetBucket() *BucketRef {
@@ -2524,7 +2709,7 @@ type DeletePrefix struct {
 
 func (x *DeletePrefix) Reset() {
 	*x = DeletePrefix{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2721,7 @@ func (x *DeletePrefix) String() string {
 func (*DeletePrefix) ProtoMessage() {}
 
 func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[22]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2734,7 @@ func (x *DeletePrefix) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePrefix.ProtoReflect.Descriptor instead.
 func (*DeletePrefix) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeletePrefix) GetPrefix() string {
@@ -2576,7 +2761,7 @@ type UploadName struct {
 
 func (x *UploadName) Reset() {
 	*x = UploadName{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2588,7 +2773,7 @@ func (x *UploadName) String() string {
 func (*UploadName) ProtoMessage() {}
 
 func (x *UploadName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[23]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2601,7 +2786,7 @@ func (x *UploadName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadName.ProtoReflect.Descriptor instead.
 func (*UploadName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UploadName) GetKey() string {
@@ -2628,7 +2813,7 @@ type PutPart struct {
 
 func (x *PutPart) Reset() {
 	*x = PutPart{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2640,7 +2825,7 @@ func (x *PutPart) String() string {
 func (*PutPart) ProtoMessage() {}
 
 func (x *PutPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[24]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2653,7 +2838,7 @@ func (x *PutPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutPart.ProtoReflect.Descriptor instead.
 func (*PutPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PutPart) GetUpload() *UploadName {
@@ -2680,7 +2865,7 @@ type PartVersion struct {
 
 func (x *PartVersion) Reset() {
 	*x = PartVersion{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2692,7 +2877,7 @@ func (x *PartVersion) String() string {
 func (*PartVersion) ProtoMessage() {}
 
 func (x *PartVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[25]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2705,7 +2890,7 @@ func (x *PartVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartVersion.ProtoReflect.Descriptor instead.
 func (*PartVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartVersion) GetNumber() uint32 {
@@ -2734,7 +2919,7 @@ type CompleteUpload struct {
 
 func (x *CompleteUpload) Reset() {
 	*x = CompleteUpload{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2746,7 +2931,7 @@ func (x *CompleteUpload) String() string {
 func (*CompleteUpload) ProtoMessage() {}
 
 func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[26]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2759,7 +2944,7 @@ func (x *CompleteUpload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteUpload.ProtoReflect.Descriptor instead.
 func (*CompleteUpload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CompleteUpload) GetUploadId() string {
@@ -2803,7 +2988,7 @@ type AddPinKeys struct {
 
 func (x *AddPinKeys) Reset() {
 	*x = AddPinKeys{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2815,7 +3000,7 @@ func (x *AddPinKeys) String() string {
 func (*AddPinKeys) ProtoMessage() {}
 
 func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[27]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2828,7 +3013,7 @@ func (x *AddPinKeys) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPinKeys.ProtoReflect.Descriptor instead.
 func (*AddPinKeys) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *AddPinKeys) GetSnapshotId() string {
@@ -2865,7 +3050,7 @@ type KeyBlock struct {
 
 func (x *KeyBlock) Reset() {
 	*x = KeyBlock{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2877,7 +3062,7 @@ func (x *KeyBlock) String() string {
 func (*KeyBlock) ProtoMessage() {}
 
 func (x *KeyBlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[28]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2890,7 +3075,7 @@ func (x *KeyBlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyBlock.ProtoReflect.Descriptor instead.
 func (*KeyBlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *KeyBlock) GetBucket() *BucketRef {
@@ -2942,7 +3127,7 @@ type BeginHold struct {
 
 func (x *BeginHold) Reset() {
 	*x = BeginHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2954,7 +3139,7 @@ func (x *BeginHold) String() string {
 func (*BeginHold) ProtoMessage() {}
 
 func (x *BeginHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[29]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2967,7 +3152,7 @@ func (x *BeginHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHold.ProtoReflect.Descriptor instead.
 func (*BeginHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BeginHold) GetSnapshotId() string {
@@ -3038,7 +3223,7 @@ type EndHold struct {
 
 func (x *EndHold) Reset() {
 	*x = EndHold{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3050,7 +3235,7 @@ func (x *EndHold) String() string {
 func (*EndHold) ProtoMessage() {}
 
 func (x *EndHold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[30]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3063,7 +3248,7 @@ func (x *EndHold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndHold.ProtoReflect.Descriptor instead.
 func (*EndHold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EndHold) GetSnapshotId() string {
@@ -3101,7 +3286,7 @@ type ChangeCopy struct {
 
 func (x *ChangeCopy) Reset() {
 	*x = ChangeCopy{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3298,7 @@ func (x *ChangeCopy) String() string {
 func (*ChangeCopy) ProtoMessage() {}
 
 func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[31]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3311,7 @@ func (x *ChangeCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCopy.ProtoReflect.Descriptor instead.
 func (*ChangeCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ChangeCopy) GetBlob() *blobpb.Blob {
@@ -3159,7 +3344,7 @@ type CopyList struct {
 
 func (x *CopyList) Reset() {
 	*x = CopyList{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3171,7 +3356,7 @@ func (x *CopyList) String() string {
 func (*CopyList) ProtoMessage() {}
 
 func (x *CopyList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[32]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3184,7 +3369,7 @@ func (x *CopyList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyList.ProtoReflect.Descriptor instead.
 func (*CopyList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CopyList) GetCopies() []*blobpb.Copy {
@@ -3205,7 +3390,7 @@ type PhaseCount struct {
 
 func (x *PhaseCount) Reset() {
 	*x = PhaseCount{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3217,7 +3402,7 @@ func (x *PhaseCount) String() string {
 func (*PhaseCount) ProtoMessage() {}
 
 func (x *PhaseCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[33]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3230,7 +3415,7 @@ func (x *PhaseCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseCount.ProtoReflect.Descriptor instead.
 func (*PhaseCount) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PhaseCount) GetPhase() uint32 {
@@ -3257,7 +3442,7 @@ func (x *PhaseCount) GetFailed() int64 {
 type Outcome struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Code  Code                   `protobuf:"varint,1,opt,name=code,proto3,enum=mobula.metadata.Code" json:"code,omitempty"`
-	// Explains CODE_INVALID and CODE_ATTEMPT_VOID.
+	// Explains CODE_INVALID, CODE_LOCKED and CODE_ATTEMPT_VOID.
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// DeleteObject and SetTags in a versioned bucket: the affected version, without its blob.
 	// CompleteUpload: the committed object. BeginHold: the pin's index, or zero while the hold is
@@ -3285,7 +3470,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3297,7 +3482,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[34]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3310,7 +3495,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Outcome) GetCode() Code {
@@ -3410,7 +3595,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3607,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[35]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3620,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reply) GetPositions() []uint32 {
@@ -3474,7 +3659,7 @@ type ProposeRequest struct {
 
 func (x *ProposeRequest) Reset() {
 	*x = ProposeRequest{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3486,7 +3671,7 @@ func (x *ProposeRequest) String() string {
 func (*ProposeRequest) ProtoMessage() {}
 
 func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[36]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3499,7 +3684,7 @@ func (x *ProposeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeRequest.ProtoReflect.Descriptor instead.
 func (*ProposeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ProposeRequest) GetShard() uint32 {
@@ -3557,7 +3742,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[37]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3569,7 +3754,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[37]
+	mi := &file_internal_metadata_metadatapb_command_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3582,7 +3767,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ProposeResponse) GetReply() []byte {
@@ -3688,7 +3873,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x04 \x01(\bR\n" +
-	"registered\"\xb2\x11\n" +
+	"registered\"\x9f\x12\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -3698,7 +3883,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\rdelete_object\x18\x05 \x01(\v2\x1d.mobula.metadata.DeleteObjectH\x00R\fdeleteObject\x12D\n" +
 	"\rcommit_result\x18\x06 \x01(\v2\x1d.mobula.metadata.CommitResultH\x00R\fcommitResult\x12A\n" +
 	"\fcommit_batch\x18Z \x01(\v2\x1c.mobula.metadata.ResultBatchH\x00R\vcommitBatch\x125\n" +
-	"\bset_tags\x18\a \x01(\v2\x18.mobula.metadata.SetTagsH\x00R\asetTags\x12A\n" +
+	"\bset_tags\x18\a \x01(\v2\x18.mobula.metadata.SetTagsH\x00R\asetTags\x126\n" +
+	"\bset_lock\x18\xba\x04 \x01(\v2\x18.mobula.metadata.SetLockH\x00R\asetLock\x123\n" +
+	"\x14set_lifecycle_cursor\x18\xbb\x04 \x01(\tH\x00R\x12setLifecycleCursor\x12A\n" +
 	"\ffence_bucket\x18\b \x01(\v2\x1c.mobula.metadata.FenceBucketH\x00R\vfenceBucket\x12D\n" +
 	"\rdelete_prefix\x18\t \x01(\v2\x1d.mobula.metadata.DeletePrefixH\x00R\fdeletePrefix\x12>\n" +
 	"\rcreate_upload\x18\n" +
@@ -3742,7 +3929,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\tPutObject\x12/\n" +
 	"\x06object\x18\x01 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x128\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\x12\"\n" +
-	"\fincarnations\x18\x14 \x03(\x06R\fincarnations\"\xcb\x01\n" +
+	"\fincarnations\x18\x14 \x03(\x06R\fincarnations\"\x8f\x02\n" +
 	"\fDeleteObject\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x128\n" +
 	"\tcondition\x18\x02 \x01(\v2\x1a.mobula.metadata.ConditionR\tcondition\x12\x1d\n" +
@@ -3750,11 +3937,23 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"version_id\x18\x14 \x01(\tR\tversionId\x12/\n" +
 	"\x06expiry\x18\x15 \x01(\v2\x17.mobula.metadata.ExpiryR\x06expiry\x12\x1f\n" +
 	"\vis_repeated\x18\x16 \x01(\bR\n" +
-	"isRepeated\"\x86\x01\n" +
+	"isRepeated\x12B\n" +
+	"\rlock_override\x18\x17 \x01(\v2\x1d.mobula.metadata.LockOverrideR\flockOverride\"g\n" +
+	"\fLockOverride\x12/\n" +
+	"\x13bypasses_governance\x18\x01 \x01(\bR\x12bypassesGovernance\x12&\n" +
+	"\x0freached_unix_ms\x18\x02 \x01(\x03R\rreachedUnixMs\"\xa9\x01\n" +
+	"\aSetLock\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x02 \x01(\tR\tversionId\x12)\n" +
+	"\x04lock\x18\x03 \x01(\v2\x15.mobula.metadata.LockR\x04lock\x12B\n" +
+	"\rlock_override\x18\x04 \x01(\v2\x1d.mobula.metadata.LockOverrideR\flockOverride\"\xc6\x01\n" +
 	"\x06Expiry\x12\x18\n" +
 	"\aordinal\x18\x01 \x01(\x04R\aordinal\x12,\n" +
 	"\x12noncurrent_unix_ms\x18\x02 \x01(\x03R\x10noncurrentUnixMs\x124\n" +
-	"\x16newer_noncurrent_count\x18\x03 \x01(\rR\x14newerNoncurrentCount\"t\n" +
+	"\x16newer_noncurrent_count\x18\x03 \x01(\rR\x14newerNoncurrentCount\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12(\n" +
+	"\x10modified_unix_ms\x18\x05 \x01(\x03R\x0emodifiedUnixMs\"t\n" +
 	"\fCommitResult\x123\n" +
 	"\x06result\x18\x01 \x01(\v2\x1b.mobula.metadata.TaskResultR\x06result\x12/\n" +
 	"\x06output\x18\x02 \x01(\v2\x17.mobula.metadata.ObjectR\x06output\"N\n" +
@@ -3924,7 +4123,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\xfb\x05\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\x8d\x06\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -3951,7 +4150,8 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x12CODE_RESULT_EXISTS\x10\x10\x12\x15\n" +
 	"\x11CODE_BLOB_CHANGED\x10\x11\x12\x18\n" +
 	"\x14CODE_NO_SUCH_VERSION\x102\x12\x16\n" +
-	"\x12CODE_DELETE_MARKER\x103\x12\x18\n" +
+	"\x12CODE_DELETE_MARKER\x103\x12\x10\n" +
+	"\vCODE_LOCKED\x10\xba\x04\x12\x18\n" +
 	"\x14CODE_ALREADY_APPLIED\x10G\x12\x15\n" +
 	"\x11CODE_ATTEMPT_VOID\x10H\x12\x12\n" +
 	"\x0eCODE_OVERTAKEN\x10I\x12\x11\n" +
@@ -3974,7 +4174,7 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(Verdict)(0),                // 0: mobula.metadata.Verdict
 	(Code)(0),                   // 1: mobula.metadata.Code
@@ -3989,52 +4189,55 @@ var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
 	(*Mutation)(nil),            // 10: mobula.metadata.Mutation
 	(*PutObject)(nil),           // 11: mobula.metadata.PutObject
 	(*DeleteObject)(nil),        // 12: mobula.metadata.DeleteObject
-	(*Expiry)(nil),              // 13: mobula.metadata.Expiry
-	(*CommitResult)(nil),        // 14: mobula.metadata.CommitResult
-	(*IndexJobs)(nil),           // 15: mobula.metadata.IndexJobs
-	(*ResultBatch)(nil),         // 16: mobula.metadata.ResultBatch
-	(*NewResult)(nil),           // 17: mobula.metadata.NewResult
-	(*FileBatch)(nil),           // 18: mobula.metadata.FileBatch
-	(*WriterReport)(nil),        // 19: mobula.metadata.WriterReport
-	(*UnlinkedFiles)(nil),       // 20: mobula.metadata.UnlinkedFiles
-	(*StagedFile)(nil),          // 21: mobula.metadata.StagedFile
-	(*SetTags)(nil),             // 22: mobula.metadata.SetTags
-	(*FenceBucket)(nil),         // 23: mobula.metadata.FenceBucket
-	(*DeletePrefix)(nil),        // 24: mobula.metadata.DeletePrefix
-	(*UploadName)(nil),          // 25: mobula.metadata.UploadName
-	(*PutPart)(nil),             // 26: mobula.metadata.PutPart
-	(*PartVersion)(nil),         // 27: mobula.metadata.PartVersion
-	(*CompleteUpload)(nil),      // 28: mobula.metadata.CompleteUpload
-	(*AddPinKeys)(nil),          // 29: mobula.metadata.AddPinKeys
-	(*KeyBlock)(nil),            // 30: mobula.metadata.KeyBlock
-	(*BeginHold)(nil),           // 31: mobula.metadata.BeginHold
-	(*EndHold)(nil),             // 32: mobula.metadata.EndHold
-	(*ChangeCopy)(nil),          // 33: mobula.metadata.ChangeCopy
-	(*CopyList)(nil),            // 34: mobula.metadata.CopyList
-	(*PhaseCount)(nil),          // 35: mobula.metadata.PhaseCount
-	(*Outcome)(nil),             // 36: mobula.metadata.Outcome
-	(*Reply)(nil),               // 37: mobula.metadata.Reply
-	(*ProposeRequest)(nil),      // 38: mobula.metadata.ProposeRequest
-	(*ProposeResponse)(nil),     // 39: mobula.metadata.ProposeResponse
-	(*blobpb.Copy)(nil),         // 40: mobula.blob.Copy
-	(*BucketRef)(nil),           // 41: mobula.metadata.BucketRef
-	(*Upload)(nil),              // 42: mobula.metadata.Upload
-	(*Job)(nil),                 // 43: mobula.metadata.Job
-	(*RecoveryChange)(nil),      // 44: mobula.metadata.RecoveryChange
-	(*Object)(nil),              // 45: mobula.metadata.Object
-	(*Condition)(nil),           // 46: mobula.metadata.Condition
-	(*TaskResult)(nil),          // 47: mobula.metadata.TaskResult
-	(*OutputNaming)(nil),        // 48: mobula.metadata.OutputNaming
-	(*Provenance)(nil),          // 49: mobula.metadata.Provenance
-	(*blobpb.Blob)(nil),         // 50: mobula.blob.Blob
-	(*blobpb.WriteID)(nil),      // 51: mobula.blob.WriteID
-	(*Attributes)(nil),          // 52: mobula.metadata.Attributes
-	(*Siblings)(nil),            // 53: mobula.metadata.Siblings
-	(*Pair)(nil),                // 54: mobula.metadata.Pair
-	(*Part)(nil),                // 55: mobula.metadata.Part
-	(*NamedKey)(nil),            // 56: mobula.metadata.NamedKey
-	(*Selector)(nil),            // 57: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 58: mobula.metadata.SuffixRule
+	(*LockOverride)(nil),        // 13: mobula.metadata.LockOverride
+	(*SetLock)(nil),             // 14: mobula.metadata.SetLock
+	(*Expiry)(nil),              // 15: mobula.metadata.Expiry
+	(*CommitResult)(nil),        // 16: mobula.metadata.CommitResult
+	(*IndexJobs)(nil),           // 17: mobula.metadata.IndexJobs
+	(*ResultBatch)(nil),         // 18: mobula.metadata.ResultBatch
+	(*NewResult)(nil),           // 19: mobula.metadata.NewResult
+	(*FileBatch)(nil),           // 20: mobula.metadata.FileBatch
+	(*WriterReport)(nil),        // 21: mobula.metadata.WriterReport
+	(*UnlinkedFiles)(nil),       // 22: mobula.metadata.UnlinkedFiles
+	(*StagedFile)(nil),          // 23: mobula.metadata.StagedFile
+	(*SetTags)(nil),             // 24: mobula.metadata.SetTags
+	(*FenceBucket)(nil),         // 25: mobula.metadata.FenceBucket
+	(*DeletePrefix)(nil),        // 26: mobula.metadata.DeletePrefix
+	(*UploadName)(nil),          // 27: mobula.metadata.UploadName
+	(*PutPart)(nil),             // 28: mobula.metadata.PutPart
+	(*PartVersion)(nil),         // 29: mobula.metadata.PartVersion
+	(*CompleteUpload)(nil),      // 30: mobula.metadata.CompleteUpload
+	(*AddPinKeys)(nil),          // 31: mobula.metadata.AddPinKeys
+	(*KeyBlock)(nil),            // 32: mobula.metadata.KeyBlock
+	(*BeginHold)(nil),           // 33: mobula.metadata.BeginHold
+	(*EndHold)(nil),             // 34: mobula.metadata.EndHold
+	(*ChangeCopy)(nil),          // 35: mobula.metadata.ChangeCopy
+	(*CopyList)(nil),            // 36: mobula.metadata.CopyList
+	(*PhaseCount)(nil),          // 37: mobula.metadata.PhaseCount
+	(*Outcome)(nil),             // 38: mobula.metadata.Outcome
+	(*Reply)(nil),               // 39: mobula.metadata.Reply
+	(*ProposeRequest)(nil),      // 40: mobula.metadata.ProposeRequest
+	(*ProposeResponse)(nil),     // 41: mobula.metadata.ProposeResponse
+	(*blobpb.Copy)(nil),         // 42: mobula.blob.Copy
+	(*BucketRef)(nil),           // 43: mobula.metadata.BucketRef
+	(*Upload)(nil),              // 44: mobula.metadata.Upload
+	(*Job)(nil),                 // 45: mobula.metadata.Job
+	(*RecoveryChange)(nil),      // 46: mobula.metadata.RecoveryChange
+	(*Object)(nil),              // 47: mobula.metadata.Object
+	(*Condition)(nil),           // 48: mobula.metadata.Condition
+	(*Lock)(nil),                // 49: mobula.metadata.Lock
+	(*TaskResult)(nil),          // 50: mobula.metadata.TaskResult
+	(*OutputNaming)(nil),        // 51: mobula.metadata.OutputNaming
+	(*Provenance)(nil),          // 52: mobula.metadata.Provenance
+	(*blobpb.Blob)(nil),         // 53: mobula.blob.Blob
+	(*blobpb.WriteID)(nil),      // 54: mobula.blob.WriteID
+	(*Attributes)(nil),          // 55: mobula.metadata.Attributes
+	(*Siblings)(nil),            // 56: mobula.metadata.Siblings
+	(*Pair)(nil),                // 57: mobula.metadata.Pair
+	(*Part)(nil),                // 58: mobula.metadata.Part
+	(*NamedKey)(nil),            // 59: mobula.metadata.NamedKey
+	(*Selector)(nil),            // 60: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 61: mobula.metadata.SuffixRule
 }
 var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 0: mobula.metadata.Command.progress:type_name -> mobula.metadata.Progress
@@ -4042,83 +4245,87 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
 	5,  // 3: mobula.metadata.Attempt.unidentified:type_name -> mobula.metadata.UnidentifiedRequest
 	0,  // 4: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
-	40, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
-	41, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
+	42, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
+	43, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
 	11, // 7: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject
 	12, // 8: mobula.metadata.Mutation.delete_object:type_name -> mobula.metadata.DeleteObject
-	14, // 9: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
-	16, // 10: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
-	22, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
-	23, // 12: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
-	24, // 13: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
-	42, // 14: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
-	26, // 15: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
-	28, // 16: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
-	25, // 17: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
-	29, // 18: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
-	31, // 19: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
-	32, // 20: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
-	43, // 21: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
-	15, // 22: mobula.metadata.Mutation.index_jobs:type_name -> mobula.metadata.IndexJobs
-	33, // 23: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
-	34, // 24: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
-	6,  // 25: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
-	7,  // 26: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
-	18, // 27: mobula.metadata.Mutation.reserve_files:type_name -> mobula.metadata.FileBatch
-	18, // 28: mobula.metadata.Mutation.link_files:type_name -> mobula.metadata.FileBatch
-	18, // 29: mobula.metadata.Mutation.release_files:type_name -> mobula.metadata.FileBatch
-	18, // 30: mobula.metadata.Mutation.release_old_reservations:type_name -> mobula.metadata.FileBatch
-	44, // 31: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
-	4,  // 32: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
-	45, // 33: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
-	46, // 34: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
-	46, // 35: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
-	13, // 36: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
-	47, // 37: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
-	45, // 38: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
-	43, // 39: mobula.metadata.IndexJobs.jobs:type_name -> mobula.metadata.Job
-	48, // 40: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
-	49, // 41: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
-	50, // 42: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
-	51, // 43: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
-	9,  // 44: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
-	21, // 45: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
-	19, // 46: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
-	9,  // 47: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
-	21, // 48: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
-	19, // 49: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
-	46, // 50: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
-	52, // 51: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
-	53, // 52: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
-	50, // 53: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
-	54, // 54: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	41, // 55: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	25, // 56: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	55, // 57: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	51, // 58: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	27, // 59: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	45, // 60: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	46, // 61: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	56, // 62: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	30, // 63: mobula.metadata.AddPinKeys.blocks:type_name -> mobula.metadata.KeyBlock
-	41, // 64: mobula.metadata.KeyBlock.bucket:type_name -> mobula.metadata.BucketRef
-	57, // 65: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	56, // 66: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	58, // 67: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	50, // 68: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	40, // 69: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	40, // 70: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 71: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	45, // 72: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	35, // 73: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 74: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	36, // 75: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 76: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	77, // [77:77] is the sub-list for method output_type
-	77, // [77:77] is the sub-list for method input_type
-	77, // [77:77] is the sub-list for extension type_name
-	77, // [77:77] is the sub-list for extension extendee
-	0,  // [0:77] is the sub-list for field type_name
+	16, // 9: mobula.metadata.Mutation.commit_result:type_name -> mobula.metadata.CommitResult
+	18, // 10: mobula.metadata.Mutation.commit_batch:type_name -> mobula.metadata.ResultBatch
+	24, // 11: mobula.metadata.Mutation.set_tags:type_name -> mobula.metadata.SetTags
+	14, // 12: mobula.metadata.Mutation.set_lock:type_name -> mobula.metadata.SetLock
+	25, // 13: mobula.metadata.Mutation.fence_bucket:type_name -> mobula.metadata.FenceBucket
+	26, // 14: mobula.metadata.Mutation.delete_prefix:type_name -> mobula.metadata.DeletePrefix
+	44, // 15: mobula.metadata.Mutation.create_upload:type_name -> mobula.metadata.Upload
+	28, // 16: mobula.metadata.Mutation.put_part:type_name -> mobula.metadata.PutPart
+	30, // 17: mobula.metadata.Mutation.complete_upload:type_name -> mobula.metadata.CompleteUpload
+	27, // 18: mobula.metadata.Mutation.abort_upload:type_name -> mobula.metadata.UploadName
+	31, // 19: mobula.metadata.Mutation.add_pin_keys:type_name -> mobula.metadata.AddPinKeys
+	33, // 20: mobula.metadata.Mutation.begin_hold:type_name -> mobula.metadata.BeginHold
+	34, // 21: mobula.metadata.Mutation.end_hold:type_name -> mobula.metadata.EndHold
+	45, // 22: mobula.metadata.Mutation.put_job:type_name -> mobula.metadata.Job
+	17, // 23: mobula.metadata.Mutation.index_jobs:type_name -> mobula.metadata.IndexJobs
+	35, // 24: mobula.metadata.Mutation.change_copy:type_name -> mobula.metadata.ChangeCopy
+	36, // 25: mobula.metadata.Mutation.acknowledge_garbage:type_name -> mobula.metadata.CopyList
+	6,  // 26: mobula.metadata.Mutation.refuse_attempts:type_name -> mobula.metadata.RefuseAttempts
+	7,  // 27: mobula.metadata.Mutation.admit_attempt:type_name -> mobula.metadata.AdmitAttempt
+	20, // 28: mobula.metadata.Mutation.reserve_files:type_name -> mobula.metadata.FileBatch
+	20, // 29: mobula.metadata.Mutation.link_files:type_name -> mobula.metadata.FileBatch
+	20, // 30: mobula.metadata.Mutation.release_files:type_name -> mobula.metadata.FileBatch
+	20, // 31: mobula.metadata.Mutation.release_old_reservations:type_name -> mobula.metadata.FileBatch
+	46, // 32: mobula.metadata.Mutation.change_recovery:type_name -> mobula.metadata.RecoveryChange
+	4,  // 33: mobula.metadata.Mutation.attempt:type_name -> mobula.metadata.Attempt
+	47, // 34: mobula.metadata.PutObject.object:type_name -> mobula.metadata.Object
+	48, // 35: mobula.metadata.PutObject.condition:type_name -> mobula.metadata.Condition
+	48, // 36: mobula.metadata.DeleteObject.condition:type_name -> mobula.metadata.Condition
+	15, // 37: mobula.metadata.DeleteObject.expiry:type_name -> mobula.metadata.Expiry
+	13, // 38: mobula.metadata.DeleteObject.lock_override:type_name -> mobula.metadata.LockOverride
+	49, // 39: mobula.metadata.SetLock.lock:type_name -> mobula.metadata.Lock
+	13, // 40: mobula.metadata.SetLock.lock_override:type_name -> mobula.metadata.LockOverride
+	50, // 41: mobula.metadata.CommitResult.result:type_name -> mobula.metadata.TaskResult
+	47, // 42: mobula.metadata.CommitResult.output:type_name -> mobula.metadata.Object
+	45, // 43: mobula.metadata.IndexJobs.jobs:type_name -> mobula.metadata.Job
+	51, // 44: mobula.metadata.ResultBatch.naming:type_name -> mobula.metadata.OutputNaming
+	52, // 45: mobula.metadata.ResultBatch.provenance:type_name -> mobula.metadata.Provenance
+	53, // 46: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
+	54, // 47: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
+	9,  // 48: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
+	23, // 49: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
+	21, // 50: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
+	9,  // 51: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
+	23, // 52: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
+	21, // 53: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
+	48, // 54: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
+	55, // 55: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
+	56, // 56: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
+	53, // 57: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
+	57, // 58: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	43, // 59: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	27, // 60: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	58, // 61: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	54, // 62: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	29, // 63: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	47, // 64: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	48, // 65: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	59, // 66: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	32, // 67: mobula.metadata.AddPinKeys.blocks:type_name -> mobula.metadata.KeyBlock
+	43, // 68: mobula.metadata.KeyBlock.bucket:type_name -> mobula.metadata.BucketRef
+	60, // 69: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	59, // 70: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	61, // 71: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	53, // 72: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	42, // 73: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	42, // 74: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 75: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	47, // 76: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	37, // 77: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 78: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	38, // 79: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 80: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	81, // [81:81] is the sub-list for method output_type
+	81, // [81:81] is the sub-list for method input_type
+	81, // [81:81] is the sub-list for extension type_name
+	81, // [81:81] is the sub-list for extension extendee
+	0,  // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }
@@ -4134,6 +4341,8 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 		(*Mutation_CommitResult)(nil),
 		(*Mutation_CommitBatch)(nil),
 		(*Mutation_SetTags)(nil),
+		(*Mutation_SetLock)(nil),
+		(*Mutation_SetLifecycleCursor)(nil),
 		(*Mutation_FenceBucket)(nil),
 		(*Mutation_DeletePrefix)(nil),
 		(*Mutation_CreateUpload)(nil),
@@ -4170,7 +4379,7 @@ func file_internal_metadata_metadatapb_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_command_proto_rawDesc), len(file_internal_metadata_metadatapb_command_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,6 +25,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type LegalHold int32
+
+const (
+	LegalHold_LEGAL_HOLD_NEVER_SET LegalHold = 0
+	LegalHold_LEGAL_HOLD_ON        LegalHold = 1
+	LegalHold_LEGAL_HOLD_OFF       LegalHold = 2
+)
+
+// Enum value maps for LegalHold.
+var (
+	LegalHold_name = map[int32]string{
+		0: "LEGAL_HOLD_NEVER_SET",
+		1: "LEGAL_HOLD_ON",
+		2: "LEGAL_HOLD_OFF",
+	}
+	LegalHold_value = map[string]int32{
+		"LEGAL_HOLD_NEVER_SET": 0,
+		"LEGAL_HOLD_ON":        1,
+		"LEGAL_HOLD_OFF":       2,
+	}
+)
+
+func (x LegalHold) Enum() *LegalHold {
+	p := new(LegalHold)
+	*p = x
+	return p
+}
+
+func (x LegalHold) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LegalHold) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_metadata_metadatapb_records_proto_enumTypes[0].Descriptor()
+}
+
+func (LegalHold) Type() protoreflect.EnumType {
+	return &file_internal_metadata_metadatapb_records_proto_enumTypes[0]
+}
+
+func (x LegalHold) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LegalHold.Descriptor instead.
+func (LegalHold) EnumDescriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{0}
+}
+
 // BucketRef names a bucket as the caller's cached map knows it. A shard that
 // has fenced this generation rejects the request as stale.
 type BucketRef struct {
@@ -32,7 +81,8 @@ type BucketRef struct {
 	Id         uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Generation uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The state of this generation.
-	Versioning    clusterpb.Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=mobula.cluster.Versioning" json:"versioning,omitempty"`
+	Versioning    clusterpb.Versioning  `protobuf:"varint,3,opt,name=versioning,proto3,enum=mobula.cluster.Versioning" json:"versioning,omitempty"`
+	ObjectLock    *clusterpb.ObjectLock `protobuf:"bytes,4,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +136,13 @@ func (x *BucketRef) GetVersioning() clusterpb.Versioning {
 		return x.Versioning
 	}
 	return clusterpb.Versioning(0)
+}
+
+func (x *BucketRef) GetObjectLock() *clusterpb.ObjectLock {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
 }
 
 type Pair struct {
@@ -336,10 +393,12 @@ func (x *Provenance) GetCommands() []string {
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Content-Type, x-amz-meta-* and the like, with lower-case names.
-	Headers       []*Pair         `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
-	Tags          []*Pair         `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
-	Checksum      *ClientChecksum `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Provenance    *Provenance     `protobuf:"bytes,4,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	Headers    []*Pair         `protobuf:"bytes,1,rep,name=headers,proto3" json:"headers,omitempty"`
+	Tags       []*Pair         `protobuf:"bytes,2,rep,name=tags,proto3" json:"tags,omitempty"`
+	Checksum   *ClientChecksum `protobuf:"bytes,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Provenance *Provenance     `protobuf:"bytes,4,opt,name=provenance,proto3" json:"provenance,omitempty"`
+	// What the writer has asked for. Object.lock is in force.
+	RequestedLock *Lock `protobuf:"bytes,570,opt,name=requested_lock,json=requestedLock,proto3" json:"requested_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -402,6 +461,91 @@ func (x *Attributes) GetProvenance() *Provenance {
 	return nil
 }
 
+func (x *Attributes) GetRequestedLock() *Lock {
+	if x != nil {
+		return x.RequestedLock
+	}
+	return nil
+}
+
+// Lock keeps a version from being removed. Since format version 4.
+type Lock struct {
+	state             protoimpl.MessageState  `protogen:"open.v1"`
+	Mode              clusterpb.RetentionMode `protobuf:"varint,1,opt,name=mode,proto3,enum=mobula.cluster.RetentionMode" json:"mode,omitempty"`
+	RetainUntilUnixMs int64                   `protobuf:"varint,2,opt,name=retain_until_unix_ms,json=retainUntilUnixMs,proto3" json:"retain_until_unix_ms,omitempty"`
+	LegalHold         LegalHold               `protobuf:"varint,3,opt,name=legal_hold,json=legalHold,proto3,enum=mobula.metadata.LegalHold" json:"legal_hold,omitempty"`
+	// A default retention has its length, and the index of the entry that dated it. See ClockGap.
+	PeriodMs      int64  `protobuf:"varint,4,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	PeriodIndex   uint64 `protobuf:"varint,5,opt,name=period_index,json=periodIndex,proto3" json:"period_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lock) Reset() {
+	*x = Lock{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lock) ProtoMessage() {}
+
+func (x *Lock) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lock.ProtoReflect.Descriptor instead.
+func (*Lock) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Lock) GetMode() clusterpb.RetentionMode {
+	if x != nil {
+		return x.Mode
+	}
+	return clusterpb.RetentionMode(0)
+}
+
+func (x *Lock) GetRetainUntilUnixMs() int64 {
+	if x != nil {
+		return x.RetainUntilUnixMs
+	}
+	return 0
+}
+
+func (x *Lock) GetLegalHold() LegalHold {
+	if x != nil {
+		return x.LegalHold
+	}
+	return LegalHold_LEGAL_HOLD_NEVER_SET
+}
+
+func (x *Lock) GetPeriodMs() int64 {
+	if x != nil {
+		return x.PeriodMs
+	}
+	return 0
+}
+
+func (x *Lock) GetPeriodIndex() uint64 {
+	if x != nil {
+		return x.PeriodIndex
+	}
+	return 0
+}
+
 // Object is one version of a key. blob.id identifies the version.
 type Object struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -431,14 +575,17 @@ type Object struct {
 	// The index at which the version was written, once it has become current again. Since format version 4.
 	FirstIndex uint64 `protobuf:"varint,100,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	// Set for a named file of a task that published several. Since format version 4.
-	Siblings      *Siblings `protobuf:"bytes,24,opt,name=siblings,proto3" json:"siblings,omitempty"`
+	Siblings *Siblings `protobuf:"bytes,24,opt,name=siblings,proto3" json:"siblings,omitempty"`
+	Lock     *Lock     `protobuf:"bytes,25,opt,name=lock,proto3" json:"lock,omitempty"`
+	// Header.clock_unix_ms at the write, in any bucket, if modified_unix_ms is earlier. Since format version 4.
+	ClockUnixMs   int64 `protobuf:"varint,26,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +597,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +610,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Object) GetKey() string {
@@ -578,6 +725,20 @@ func (x *Object) GetSiblings() *Siblings {
 	return nil
 }
 
+func (x *Object) GetLock() *Lock {
+	if x != nil {
+		return x.Lock
+	}
+	return nil
+}
+
+func (x *Object) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
+	}
+	return 0
+}
+
 // Siblings describes the other files that a task published at the same instant.
 type Siblings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -593,7 +754,7 @@ type Siblings struct {
 
 func (x *Siblings) Reset() {
 	*x = Siblings{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +766,7 @@ func (x *Siblings) String() string {
 func (*Siblings) ProtoMessage() {}
 
 func (x *Siblings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +779,7 @@ func (x *Siblings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Siblings.ProtoReflect.Descriptor instead.
 func (*Siblings) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Siblings) GetAttemptHash() uint64 {
@@ -652,7 +813,7 @@ type PartRun struct {
 
 func (x *PartRun) Reset() {
 	*x = PartRun{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +825,7 @@ func (x *PartRun) String() string {
 func (*PartRun) ProtoMessage() {}
 
 func (x *PartRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +838,7 @@ func (x *PartRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
 func (*PartRun) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PartRun) GetSize() int64 {
@@ -720,7 +881,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +893,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +906,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Condition) GetMustNotExist() bool {
@@ -827,7 +988,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +1000,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +1013,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Upload) GetKey() string {
@@ -907,7 +1068,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +1080,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +1093,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1003,7 +1164,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1176,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1189,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Selector) GetBucket() *BucketRef {
@@ -1084,7 +1245,7 @@ type MatchRules struct {
 
 func (x *MatchRules) Reset() {
 	*x = MatchRules{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1096,7 +1257,7 @@ func (x *MatchRules) String() string {
 func (*MatchRules) ProtoMessage() {}
 
 func (x *MatchRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1109,7 +1270,7 @@ func (x *MatchRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchRules.ProtoReflect.Descriptor instead.
 func (*MatchRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MatchRules) GetDotElementCount() uint32 {
@@ -1137,7 +1298,7 @@ type SuffixRule struct {
 
 func (x *SuffixRule) Reset() {
 	*x = SuffixRule{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1310,7 @@ func (x *SuffixRule) String() string {
 func (*SuffixRule) ProtoMessage() {}
 
 func (x *SuffixRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1323,7 @@ func (x *SuffixRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixRule.ProtoReflect.Descriptor instead.
 func (*SuffixRule) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SuffixRule) GetOldSuffix() string {
@@ -1198,7 +1359,7 @@ type NamedKey struct {
 
 func (x *NamedKey) Reset() {
 	*x = NamedKey{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1371,7 @@ func (x *NamedKey) String() string {
 func (*NamedKey) ProtoMessage() {}
 
 func (x *NamedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1384,7 @@ func (x *NamedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedKey.ProtoReflect.Descriptor instead.
 func (*NamedKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *NamedKey) GetBucket() *BucketRef {
@@ -1283,7 +1444,7 @@ type PinnedObject struct {
 
 func (x *PinnedObject) Reset() {
 	*x = PinnedObject{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1456,7 @@ func (x *PinnedObject) String() string {
 func (*PinnedObject) ProtoMessage() {}
 
 func (x *PinnedObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1469,7 @@ func (x *PinnedObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedObject.ProtoReflect.Descriptor instead.
 func (*PinnedObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PinnedObject) GetBucketId() uint64 {
@@ -1362,7 +1523,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1535,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1548,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Job) GetId() string {
@@ -1459,7 +1620,7 @@ type JobIndexEntry struct {
 
 func (x *JobIndexEntry) Reset() {
 	*x = JobIndexEntry{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1471,7 +1632,7 @@ func (x *JobIndexEntry) String() string {
 func (*JobIndexEntry) ProtoMessage() {}
 
 func (x *JobIndexEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1484,7 +1645,7 @@ func (x *JobIndexEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobIndexEntry.ProtoReflect.Descriptor instead.
 func (*JobIndexEntry) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobIndexEntry) GetSubmittedUnixMs() int64 {
@@ -1536,7 +1697,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1709,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1722,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TaskResult) GetJobId() string {
@@ -1654,7 +1815,7 @@ type OutputRange struct {
 
 func (x *OutputRange) Reset() {
 	*x = OutputRange{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1666,7 +1827,7 @@ func (x *OutputRange) String() string {
 func (*OutputRange) ProtoMessage() {}
 
 func (x *OutputRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1679,7 +1840,7 @@ func (x *OutputRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
 func (*OutputRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *OutputRange) GetOffset() int64 {
@@ -1716,7 +1877,7 @@ type OutputNaming struct {
 
 func (x *OutputNaming) Reset() {
 	*x = OutputNaming{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1728,7 +1889,7 @@ func (x *OutputNaming) String() string {
 func (*OutputNaming) ProtoMessage() {}
 
 func (x *OutputNaming) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1741,7 +1902,7 @@ func (x *OutputNaming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputNaming.ProtoReflect.Descriptor instead.
 func (*OutputNaming) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutputNaming) GetBucketId() uint64 {
@@ -1769,7 +1930,7 @@ var File_internal_metadata_metadatapb_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
-	"*internal/metadata/metadatapb/records.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\"w\n" +
+	"*internal/metadata/metadatapb/records.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a$internal/cluster/clusterpb/map.proto\"\xb4\x01\n" +
 	"\tBucketRef\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1777,7 +1938,9 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"generation\x12:\n" +
 	"\n" +
 	"versioning\x18\x03 \x01(\x0e2\x1a.mobula.cluster.VersioningR\n" +
-	"versioning\"0\n" +
+	"versioning\x12;\n" +
+	"\vobject_lock\x18\x04 \x01(\v2\x1a.mobula.cluster.ObjectLockR\n" +
+	"objectLock\"0\n" +
 	"\x04Pair\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"\x87\x01\n" +
@@ -1798,7 +1961,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	" \x01(\bR\bisShared\x12\x1b\n" +
 	"\tinput_url\x18\x03 \x01(\tR\binputUrl\x12#\n" +
 	"\rinput_version\x18\x04 \x01(\tR\finputVersion\x12\x1a\n" +
-	"\bcommands\x18\x06 \x03(\tR\bcommands\"\xe2\x01\n" +
+	"\bcommands\x18\x06 \x03(\tR\bcommands\"\xa1\x02\n" +
 	"\n" +
 	"Attributes\x12/\n" +
 	"\aheaders\x18\x01 \x03(\v2\x15.mobula.metadata.PairR\aheaders\x12)\n" +
@@ -1806,7 +1969,15 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bchecksum\x18\x03 \x01(\v2\x1f.mobula.metadata.ClientChecksumR\bchecksum\x12;\n" +
 	"\n" +
 	"provenance\x18\x04 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
-	"provenance\"\xe4\x04\n" +
+	"provenance\x12=\n" +
+	"\x0erequested_lock\x18\xba\x04 \x01(\v2\x15.mobula.metadata.LockR\rrequestedLock\"\xe5\x01\n" +
+	"\x04Lock\x121\n" +
+	"\x04mode\x18\x01 \x01(\x0e2\x1d.mobula.cluster.RetentionModeR\x04mode\x12/\n" +
+	"\x14retain_until_unix_ms\x18\x02 \x01(\x03R\x11retainUntilUnixMs\x129\n" +
+	"\n" +
+	"legal_hold\x18\x03 \x01(\x0e2\x1a.mobula.metadata.LegalHoldR\tlegalHold\x12\x1b\n" +
+	"\tperiod_ms\x18\x04 \x01(\x03R\bperiodMs\x12!\n" +
+	"\fperiod_index\x18\x05 \x01(\x04R\vperiodIndex\"\xb3\x05\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +
@@ -1828,7 +1999,9 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x12noncurrent_unix_ms\x18\x17 \x01(\x03R\x10noncurrentUnixMs\x12\x1f\n" +
 	"\vfirst_index\x18d \x01(\x04R\n" +
 	"firstIndex\x125\n" +
-	"\bsiblings\x18\x18 \x01(\v2\x19.mobula.metadata.SiblingsR\bsiblings\"i\n" +
+	"\bsiblings\x18\x18 \x01(\v2\x19.mobula.metadata.SiblingsR\bsiblings\x12)\n" +
+	"\x04lock\x18\x19 \x01(\v2\x15.mobula.metadata.LockR\x04lock\x12\"\n" +
+	"\rclock_unix_ms\x18\x1a \x01(\x03R\vclockUnixMs\"i\n" +
 	"\bSiblings\x12!\n" +
 	"\fattempt_hash\x18\x01 \x01(\x06R\vattemptHash\x12\x1d\n" +
 	"\n" +
@@ -1936,7 +2109,11 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
 	"key_prefix\x18\x02 \x01(\tR\tkeyPrefix\x12\x1d\n" +
 	"\n" +
-	"key_suffix\x18\x03 \x01(\tR\tkeySuffixB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
+	"key_suffix\x18\x03 \x01(\tR\tkeySuffix*L\n" +
+	"\tLegalHold\x12\x18\n" +
+	"\x14LEGAL_HOLD_NEVER_SET\x10\x00\x12\x11\n" +
+	"\rLEGAL_HOLD_ON\x10\x01\x12\x12\n" +
+	"\x0eLEGAL_HOLD_OFF\x10\x02B=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
 	file_internal_metadata_metadatapb_records_proto_rawDescOnce sync.Once
@@ -1950,62 +2127,72 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_records_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_metadata_metadatapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
-	(*BucketRef)(nil),         // 0: mobula.metadata.BucketRef
-	(*Pair)(nil),              // 1: mobula.metadata.Pair
-	(*ClientChecksum)(nil),    // 2: mobula.metadata.ClientChecksum
-	(*Provenance)(nil),        // 3: mobula.metadata.Provenance
-	(*Attributes)(nil),        // 4: mobula.metadata.Attributes
-	(*Object)(nil),            // 5: mobula.metadata.Object
-	(*Siblings)(nil),          // 6: mobula.metadata.Siblings
-	(*PartRun)(nil),           // 7: mobula.metadata.PartRun
-	(*Condition)(nil),         // 8: mobula.metadata.Condition
-	(*Upload)(nil),            // 9: mobula.metadata.Upload
-	(*Part)(nil),              // 10: mobula.metadata.Part
-	(*Selector)(nil),          // 11: mobula.metadata.Selector
-	(*MatchRules)(nil),        // 12: mobula.metadata.MatchRules
-	(*SuffixRule)(nil),        // 13: mobula.metadata.SuffixRule
-	(*NamedKey)(nil),          // 14: mobula.metadata.NamedKey
-	(*PinnedObject)(nil),      // 15: mobula.metadata.PinnedObject
-	(*Job)(nil),               // 16: mobula.metadata.Job
-	(*JobIndexEntry)(nil),     // 17: mobula.metadata.JobIndexEntry
-	(*TaskResult)(nil),        // 18: mobula.metadata.TaskResult
-	(*OutputRange)(nil),       // 19: mobula.metadata.OutputRange
-	(*OutputNaming)(nil),      // 20: mobula.metadata.OutputNaming
-	(clusterpb.Versioning)(0), // 21: mobula.cluster.Versioning
-	(*blobpb.WriteID)(nil),    // 22: mobula.blob.WriteID
-	(*blobpb.Blob)(nil),       // 23: mobula.blob.Blob
+	(LegalHold)(0),               // 0: mobula.metadata.LegalHold
+	(*BucketRef)(nil),            // 1: mobula.metadata.BucketRef
+	(*Pair)(nil),                 // 2: mobula.metadata.Pair
+	(*ClientChecksum)(nil),       // 3: mobula.metadata.ClientChecksum
+	(*Provenance)(nil),           // 4: mobula.metadata.Provenance
+	(*Attributes)(nil),           // 5: mobula.metadata.Attributes
+	(*Lock)(nil),                 // 6: mobula.metadata.Lock
+	(*Object)(nil),               // 7: mobula.metadata.Object
+	(*Siblings)(nil),             // 8: mobula.metadata.Siblings
+	(*PartRun)(nil),              // 9: mobula.metadata.PartRun
+	(*Condition)(nil),            // 10: mobula.metadata.Condition
+	(*Upload)(nil),               // 11: mobula.metadata.Upload
+	(*Part)(nil),                 // 12: mobula.metadata.Part
+	(*Selector)(nil),             // 13: mobula.metadata.Selector
+	(*MatchRules)(nil),           // 14: mobula.metadata.MatchRules
+	(*SuffixRule)(nil),           // 15: mobula.metadata.SuffixRule
+	(*NamedKey)(nil),             // 16: mobula.metadata.NamedKey
+	(*PinnedObject)(nil),         // 17: mobula.metadata.PinnedObject
+	(*Job)(nil),                  // 18: mobula.metadata.Job
+	(*JobIndexEntry)(nil),        // 19: mobula.metadata.JobIndexEntry
+	(*TaskResult)(nil),           // 20: mobula.metadata.TaskResult
+	(*OutputRange)(nil),          // 21: mobula.metadata.OutputRange
+	(*OutputNaming)(nil),         // 22: mobula.metadata.OutputNaming
+	(clusterpb.Versioning)(0),    // 23: mobula.cluster.Versioning
+	(*clusterpb.ObjectLock)(nil), // 24: mobula.cluster.ObjectLock
+	(*blobpb.WriteID)(nil),       // 25: mobula.blob.WriteID
+	(clusterpb.RetentionMode)(0), // 26: mobula.cluster.RetentionMode
+	(*blobpb.Blob)(nil),          // 27: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	21, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
-	22, // 1: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
-	1,  // 2: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
-	1,  // 3: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
-	2,  // 4: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
-	3,  // 5: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
-	23, // 6: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
-	4,  // 7: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
-	7,  // 8: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
-	6,  // 9: mobula.metadata.Object.siblings:type_name -> mobula.metadata.Siblings
-	22, // 10: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
-	4,  // 11: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
-	4,  // 12: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	23, // 13: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
-	2,  // 14: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
-	0,  // 15: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
-	12, // 16: mobula.metadata.Selector.rules:type_name -> mobula.metadata.MatchRules
-	0,  // 17: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
-	5,  // 18: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	17, // 19: mobula.metadata.Job.index_entry:type_name -> mobula.metadata.JobIndexEntry
-	22, // 20: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 21: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	19, // 22: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
+	24, // 1: mobula.metadata.BucketRef.object_lock:type_name -> mobula.cluster.ObjectLock
+	25, // 2: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
+	2,  // 3: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
+	2,  // 4: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
+	3,  // 5: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
+	4,  // 6: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
+	6,  // 7: mobula.metadata.Attributes.requested_lock:type_name -> mobula.metadata.Lock
+	26, // 8: mobula.metadata.Lock.mode:type_name -> mobula.cluster.RetentionMode
+	0,  // 9: mobula.metadata.Lock.legal_hold:type_name -> mobula.metadata.LegalHold
+	27, // 10: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
+	5,  // 11: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
+	9,  // 12: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
+	8,  // 13: mobula.metadata.Object.siblings:type_name -> mobula.metadata.Siblings
+	6,  // 14: mobula.metadata.Object.lock:type_name -> mobula.metadata.Lock
+	25, // 15: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
+	5,  // 16: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
+	5,  // 17: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
+	27, // 18: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	3,  // 19: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
+	1,  // 20: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
+	14, // 21: mobula.metadata.Selector.rules:type_name -> mobula.metadata.MatchRules
+	1,  // 22: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
+	7,  // 23: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
+	19, // 24: mobula.metadata.Job.index_entry:type_name -> mobula.metadata.JobIndexEntry
+	25, // 25: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	7,  // 26: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	21, // 27: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }
@@ -2018,13 +2205,14 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   21,
+			NumEnums:      1,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_metadata_metadatapb_records_proto_goTypes,
 		DependencyIndexes: file_internal_metadata_metadatapb_records_proto_depIdxs,
+		EnumInfos:         file_internal_metadata_metadatapb_records_proto_enumTypes,
 		MessageInfos:      file_internal_metadata_metadatapb_records_proto_msgTypes,
 	}.Build()
 	File_internal_metadata_metadatapb_records_proto = out.File

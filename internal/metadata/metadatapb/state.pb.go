@@ -96,6 +96,8 @@ type Header struct {
 	// The last set_clock: a lower bound for the times that lifecycle rules count from.
 	ClockUnixMs int64       `protobuf:"varint,20,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
 	ClockGaps   []*ClockGap `protobuf:"bytes,90,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
+	// The index of the last set_clock. Since format version 4.
+	ClockIndex uint64 `protobuf:"varint,570,opt,name=clock_index,json=clockIndex,proto3" json:"clock_index,omitempty"`
 	// The shard's time, and the leader's wall clock in the last ClockReading.
 	TimeMs      int64 `protobuf:"varint,70,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	LeaderUnixS int64 `protobuf:"varint,71,opt,name=leader_unix_s,json=leaderUnixS,proto3" json:"leader_unix_s,omitempty"`
@@ -173,6 +175,13 @@ func (x *Header) GetClockGaps() []*ClockGap {
 		return x.ClockGaps
 	}
 	return nil
+}
+
+func (x *Header) GetClockIndex() uint64 {
+	if x != nil {
+		return x.ClockIndex
+	}
+	return 0
 }
 
 func (x *Header) GetTimeMs() int64 {
@@ -274,9 +283,12 @@ func (x *FencePeriod) GetSignedUnixS() int64 {
 
 // ClockGap is a long interval between two set_clock commands.
 type ClockGap struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StartUnixMs   int64                  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
-	EndUnixMs     int64                  `protobuf:"varint,2,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StartUnixMs int64                  `protobuf:"varint,1,opt,name=start_unix_ms,json=startUnixMs,proto3" json:"start_unix_ms,omitempty"`
+	EndUnixMs   int64                  `protobuf:"varint,2,opt,name=end_unix_ms,json=endUnixMs,proto3" json:"end_unix_ms,omitempty"`
+	// The indexes of the two commands. Since format version 4.
+	StartIndex    uint64 `protobuf:"varint,3,opt,name=start_index,json=startIndex,proto3" json:"start_index,omitempty"`
+	EndIndex      uint64 `protobuf:"varint,4,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +333,20 @@ func (x *ClockGap) GetStartUnixMs() int64 {
 func (x *ClockGap) GetEndUnixMs() int64 {
 	if x != nil {
 		return x.EndUnixMs
+	}
+	return 0
+}
+
+func (x *ClockGap) GetStartIndex() uint64 {
+	if x != nil {
+		return x.StartIndex
+	}
+	return 0
+}
+
+func (x *ClockGap) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
 	}
 	return 0
 }
@@ -593,9 +619,12 @@ type BucketState struct {
 	// Set in answers only: part_count and part_bytes still include parts of removed uploads.
 	HasRemovedUploads bool `protobuf:"varint,26,opt,name=has_removed_uploads,json=hasRemovedUploads,proto3" json:"has_removed_uploads,omitempty"`
 	// Set in answers only: the share of object_bytes that belongs to staged writes, which may be aborted.
-	StagedBytes   int64 `protobuf:"varint,27,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StagedBytes int64 `protobuf:"varint,27,opt,name=staged_bytes,json=stagedBytes,proto3" json:"staged_bytes,omitempty"`
+	// While a pass of the lifecycle rules of that generation is unfinished: the last key that it has handled.
+	LifecycleCursor     string `protobuf:"bytes,570,opt,name=lifecycle_cursor,json=lifecycleCursor,proto3" json:"lifecycle_cursor,omitempty"`
+	LifecycleGeneration uint64 `protobuf:"varint,571,opt,name=lifecycle_generation,json=lifecycleGeneration,proto3" json:"lifecycle_generation,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BucketState) Reset() {
@@ -736,6 +765,20 @@ func (x *BucketState) GetHasRemovedUploads() bool {
 func (x *BucketState) GetStagedBytes() int64 {
 	if x != nil {
 		return x.StagedBytes
+	}
+	return 0
+}
+
+func (x *BucketState) GetLifecycleCursor() string {
+	if x != nil {
+		return x.LifecycleCursor
+	}
+	return ""
+}
+
+func (x *BucketState) GetLifecycleGeneration() uint64 {
+	if x != nil {
+		return x.LifecycleGeneration
 	}
 	return 0
 }
@@ -1654,7 +1697,7 @@ var File_internal_metadata_metadatapb_state_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\xcf\x03\n" +
+	"(internal/metadata/metadatapb/state.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a*internal/metadata/metadatapb/command.proto\"\xf1\x03\n" +
 	"\x06Header\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1f\n" +
 	"\vlast_number\x18\x02 \x01(\x04R\n" +
@@ -1663,7 +1706,9 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	" \x01(\x04R\x0eplacementEpoch\x12\"\n" +
 	"\rclock_unix_ms\x18\x14 \x01(\x03R\vclockUnixMs\x128\n" +
 	"\n" +
-	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12\x17\n" +
+	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12 \n" +
+	"\vclock_index\x18\xba\x04 \x01(\x04R\n" +
+	"clockIndex\x12\x17\n" +
 	"\atime_ms\x18F \x01(\x03R\x06timeMs\x12\"\n" +
 	"\rleader_unix_s\x18G \x01(\x03R\vleaderUnixS\x121\n" +
 	"\x15expired_signed_unix_s\x18H \x01(\x03R\x12expiredSignedUnixS\x12\x19\n" +
@@ -1672,10 +1717,13 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\rfence_periods\x18K \x03(\v2\x1c.mobula.metadata.FencePeriodR\ffencePeriods\"I\n" +
 	"\vFencePeriod\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\"\n" +
-	"\rsigned_unix_s\x18\x02 \x01(\x03R\vsignedUnixS\"N\n" +
+	"\rsigned_unix_s\x18\x02 \x01(\x03R\vsignedUnixS\"\x8c\x01\n" +
 	"\bClockGap\x12\"\n" +
 	"\rstart_unix_ms\x18\x01 \x01(\x03R\vstartUnixMs\x12\x1e\n" +
-	"\vend_unix_ms\x18\x02 \x01(\x03R\tendUnixMs\"\xf2\x01\n" +
+	"\vend_unix_ms\x18\x02 \x01(\x03R\tendUnixMs\x12\x1f\n" +
+	"\vstart_index\x18\x03 \x01(\x04R\n" +
+	"startIndex\x12\x1b\n" +
+	"\tend_index\x18\x04 \x01(\x04R\bendIndex\"\xf2\x01\n" +
 	"\x05Fence\x122\n" +
 	"\aoutcome\x18\x01 \x01(\v2\x18.mobula.metadata.OutcomeR\aoutcome\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12\"\n" +
@@ -1694,7 +1742,7 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x12-\n" +
 	"\x13last_active_unix_ms\x18\x03 \x01(\x03R\x10lastActiveUnixMs\x125\n" +
 	"\bprogress\x18\x04 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x16\n" +
-	"\x06states\x18\x05 \x01(\fR\x06states\"\xe0\x04\n" +
+	"\x06states\x18\x05 \x01(\fR\x06states\"\xc0\x05\n" +
 	"\vBucketState\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12+\n" +
 	"\x11fenced_generation\x18\x02 \x01(\x04R\x10fencedGeneration\x12!\n" +
@@ -1713,7 +1761,9 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x12last_signed_unix_s\x18\x18 \x01(\x03R\x0flastSignedUnixS\x12\x19\n" +
 	"\bowner_id\x18\x19 \x01(\x04R\aownerId\x12.\n" +
 	"\x13has_removed_uploads\x18\x1a \x01(\bR\x11hasRemovedUploads\x12!\n" +
-	"\fstaged_bytes\x18\x1b \x01(\x03R\vstagedBytes\"\xcf\x01\n" +
+	"\fstaged_bytes\x18\x1b \x01(\x03R\vstagedBytes\x12*\n" +
+	"\x10lifecycle_cursor\x18\xba\x04 \x01(\tR\x0flifecycleCursor\x122\n" +
+	"\x14lifecycle_generation\x18\xbb\x04 \x01(\x04R\x13lifecycleGeneration\"\xcf\x01\n" +
 	"\bJobState\x12\x12\n" +
 	"\x04open\x18\x01 \x01(\bR\x04open\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x123\n" +
