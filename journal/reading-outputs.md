@@ -46,8 +46,8 @@ The aim was 0.7 of GNU sort's time. It is missed. `scripts/bench-outputs` with 5
 The detector of text now skips eight bytes at a time, the partitions' buffers double and are reused, and hidden outputs have no MD5. The first two take `BenchmarkPartitionLines` from
 2.7, 2.8 and 4.3 CPU seconds to 1.6, 2.0 and 2.2 on a loaded machine. The whole job did not gain. Plain large writes became about a fifth slower between the two commits, between which copies gained their parity; I did not separate the two.
 
-The last rows show the limit. Storing a MiB in both sites takes these four cores 3 to 5 ms, or up to 20 ms of CPU, and a shuffle stores its bytes twice: about 4 of its 5.5 s.
-In a profile of tasks that print 1 MiB, the page cache of the two copies took 3.5 ms, TLS and sockets about 3, the emulated link 1.9, and MD5, which the ETag needs, 1.7.
+The last rows show the limit. Storing a MiB in both sites takes these four cores 3 to 5 ms, or up to 20 ms of CPU, and a shuffle stores its bytes twice: by that rate, about 4 of its 5.5 s.
+In a profile of tasks that print 1 MiB, the page cache of the two copies took 3.5 ms, TLS and sockets about 4, the emulated link 1.9, and MD5, which the ETag needs, 1.7.
 I expected the local copy's RPC framing to matter. It is about 1 ms, so I left it.
 
 The next step is to keep a shuffle's intermediate outputs on their own node only, and to run a task again when they are lost. That removes a quarter to a half of the bytes' cost, and needs a way to undo a committed result.
