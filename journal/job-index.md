@@ -12,6 +12,9 @@ A listing then reads only rows that it returns.
 
 A request without `limit` still gets all jobs, oldest first. Beyond 10,000 it is refused, because a program that knows nothing of cursors would take a first page for the whole.
 
+With a million jobs in two shards, in one process on three cores of a loaded machine, four calls of `Service.ListJobs` each: the first 100 jobs took 1.5 to 2.8 ms for a user and for an
+administrator, 1,000 took 16 to 29 ms, a name that one job in a thousand has 2 to 8 ms, and a state without jobs under 1 ms. That excludes HTTP.
+
 ## Jobs of formats 1 to 3
 
 The shard cannot decode a record, and nothing may rewrite a whole shard in one entry. Writing each record again would raise its revision under a running scheduler, and need both sites.
