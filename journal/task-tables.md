@@ -52,7 +52,17 @@ The profile of the metadata nodes had 6.5 s in storing one row for each pinned k
 - **Sorted lookups** use two iterators for a whole request, and read the retained versions only for a key that has changed.
 - The table's object is written while the keys travel, the request's digest takes the sheet's SHA-256, and the check of surrogates no longer builds an error for each `\n`.
 
-These were measured together. `scripts/bench-table` times both kinds of job.
+These were measured together. `scripts/bench-table` times both kinds of job, alternately, over 200,000 objects of 4 to 64 KB. These are its seconds on a quiet
+32-core AMD EPYC guest, with no writes beside the jobs. All outputs were equal.
+
+| Command | Prefix: total | Table: total | Of that, `job submit`: prefix; table |
+| --- | --- | --- | --- |
+| `zcat -f FILE \| grep -c` | 1.92, 1.68, 1.55 | 2.79, 2.74, 2.85 | 0.09 to 0.14; 0.90 to 0.97 |
+| The same in a real bash, cut short by a time limit | 45.5, 32.2 | 34.1 | 0.09; 0.77 |
+
+So the fastest command misses the aim, at 1.66 times by the medians. From the return of the submission on it takes 1.14 times, and what remains is the submission. My estimate for that was 0.4 s.
+It was not profiled on the quiet machine. Under load, the gateway's 0.45 s of CPU in the request were half the decoding of 10 MB of JSON and half the reading of the sheet, one after the other, and the client's
+encoding, the table's write and the barrier come on top. Sending the sheet as a raw body, and reading and storing it while it arrives, is the next step.
 
 A table of a million rows (63 MB) with 1,000 groups peaked at 625 MB in the gateway, 717 MB in the scheduler, whose budget for listed tasks is that of a listing, and 468 MB in the client.
 
