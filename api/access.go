@@ -10,6 +10,8 @@ type AccessKey struct {
 	CreatedAt time.Time `json:"created_at,omitzero"`
 	// Suspended is set from a recovery until an administrator resumes the key.
 	Suspended bool `json:"suspended,omitempty"`
+	// ReadOnly is set for a key that changes nothing.
+	ReadOnly bool `json:"read_only,omitempty"`
 }
 
 // KeySelection has exactly one field.

@@ -13,6 +13,7 @@ type UserCredentials struct {
 	Name      string `json:"name"`
 	AccessKey string `json:"access_key"`
 	SecretKey string `json:"secret_key"`
+	ReadOnly  bool   `json:"read_only,omitempty"`
 }
 
 // UserList lists users by name.

@@ -28,6 +28,7 @@ paths:
       summary: Create another access key
       parameters:
         - {name: user, in: query, schema: {type: string}, description: By default the caller. Only an administrator may name another user.}
+        - {name: read_only, in: query, schema: {type: boolean}, description: The key can sign only GET and HEAD requests.}
       responses:
         "200":
           description: The key. No later call returns the secret.
@@ -819,6 +820,7 @@ components:
         user: {type: string}
         created_at: {type: string, format: date-time}
         suspended: {type: boolean, description: Set from a recovery until an administrator resumes the key.}
+        read_only: {type: boolean}
     KeySelection:
       type: object
       description: Has exactly one property.
@@ -1371,6 +1373,7 @@ components:
         name: {type: string}
         access_key: {type: string}
         secret_key: {type: string}
+        read_only: {type: boolean}
     UserList:
       type: object
       properties:

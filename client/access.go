@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"net/url"
 
@@ -25,6 +26,16 @@ func (c *Client) DeleteUser(ctx context.Context, user, newOwner string) error {
 // AddAccessKey creates another key for user, or for the caller if user is empty. Only an administrator may name another user.
 func (c *Client) AddAccessKey(ctx context.Context, user string) (*api.UserCredentials, error) {
 	return callAPI[api.UserCredentials](ctx, c, request{method: http.MethodPost, path: "keys", query: url.Values{"user": {user}}}, nil)
+}
+
+// AddReadOnlyKey is AddAccessKey for a key that changes nothing: no objects, keys, grants, images or jobs.
+func (c *Client) AddReadOnlyKey(ctx context.Context, user string) (*api.UserCredentials, error) {
+	query := url.Values{"user": {user}, "read_only": {"true"}}
+	key, err := callAPI[api.UserCredentials](ctx, c, request{method: http.MethodPost, path: "keys", query: query}, nil)
+	if err == nil && !key.ReadOnly {
+		return nil, fmt.Errorf("the gateway predates read-only keys, and has created the ordinary key %s; revoke it", key.AccessKey)
+	}
+	return key, err
 }
 
 // ListAccessKeys returns the keys of user, who is chosen as in AddAccessKey.

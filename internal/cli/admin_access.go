@@ -79,8 +79,13 @@ func newKeyCommand() *cobra.Command {
 		Args:    cobra.MaximumNArgs(1),
 	}
 	asJSON := addJSONFlag(add)
+	isReadOnly := add.Flags().Bool("read-only", false, "the key changes nothing: no objects, keys, grants, images or jobs")
 	add.RunE = runWithClient(func(in *invocation) error {
-		credentials, err := in.client.AddAccessKey(in.ctx, in.getOptionalArgument())
+		addKey := in.client.AddAccessKey
+		if *isReadOnly {
+			addKey = in.client.AddReadOnlyKey
+		}
+		credentials, err := addKey(in.ctx, in.getOptionalArgument())
 		if err != nil {
 			return err
 		}

@@ -64,6 +64,9 @@ func formatKeyRow(key api.AccessKey) []any {
 	if !key.CreatedAt.IsZero() {
 		created = formatTime(key.CreatedAt)
 	}
+	if key.ReadOnly {
+		created += " (read-only)"
+	}
 	if key.Suspended {
 		created = fmt.Sprint(created, " (suspended)")
 	}

@@ -64,7 +64,8 @@ func isRequestedChange(command *clusterpb.Command) bool {
 	case *clusterpb.Command_CreateBucket, *clusterpb.Command_FinishBucketDeletion, *clusterpb.Command_SetCopiesPerSite,
 		*clusterpb.Command_SetVersioning, *clusterpb.Command_SetLifecycle, *clusterpb.Command_CreateUser, *clusterpb.Command_DeleteUser,
 		*clusterpb.Command_AddAccessKey, *clusterpb.Command_RevokeAccessKey, *clusterpb.Command_ChangeAccess, *clusterpb.Command_SetNodeCordon,
-		*clusterpb.Command_ResumeKeys, *clusterpb.Command_SetSetting, *clusterpb.Command_SetMaintenance:
+		*clusterpb.Command_ResumeKeys, *clusterpb.Command_SetSetting, *clusterpb.Command_SetMaintenance,
+		*clusterpb.Command_SetObjectLock:
 	case *clusterpb.Command_SetNodeState:
 		// A removal drains the node first, and is final.
 		if command.GetSetNodeState().GetState() == clusterpb.NodeState_NODE_STATE_REMOVED {
@@ -128,7 +129,9 @@ func (m *Member) getCreatedKey(outcome *clusterpb.Outcome, proposed *clusterpb.A
 		}
 	}
 	secret, err := m.OpenSecret(key)
-	return &clusterpb.AccessKey{Id: key.Id, Secret: secret, UserId: userID, CreatedUnixMs: key.CreatedUnixMs}, err
+	return &clusterpb.AccessKey{
+		Id: key.Id, Secret: secret, UserId: userID, CreatedUnixMs: key.CreatedUnixMs, IsReadOnly: key.IsReadOnly,
+	}, err
 }
 
 // FenceEarlierAttempts voids the future commands of the attempts before the one of ctx. It does nothing for a first attempt.

@@ -199,6 +199,9 @@ func listBucketChanges(saved, known *Map) (rows []*clusterpb.Row) {
 		if bucket.Versioning != clusterpb.Versioning_VERSIONING_ENABLED && current.Versioning != clusterpb.Versioning_VERSIONING_NEVER_ENABLED {
 			bucket.Versioning = current.Versioning
 		}
+		if current.ObjectLock != nil {
+			bucket.ObjectLock = current.ObjectLock
+		}
 		bucket.CopiesPerSite = max(bucket.CopiesPerSite, current.CopiesPerSite)
 		rows = append(rows, newBucketRow(bucket))
 	}

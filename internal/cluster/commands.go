@@ -59,6 +59,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return setVersioning(m, operation.SetVersioning)
 	case *clusterpb.Command_SetLifecycle:
 		return setLifecycle(m, operation.SetLifecycle, command.FormatVersion)
+	case *clusterpb.Command_SetObjectLock:
+		return setObjectLock(m, operation.SetObjectLock)
 	case *clusterpb.Command_CreateUser:
 		return createUser(m, newID, operation.CreateUser)
 	case *clusterpb.Command_DeleteUser:
@@ -302,7 +304,10 @@ func buildAccessKeyRow(m *Map, userID uint64, key *clusterpb.AccessKey) (*cluste
 	if m.accessKeys[key.GetId()] != nil {
 		return nil, rpc.Errorf(rpc.Conflict, "access key %q already exists", key.GetId())
 	}
-	return newAccessKeyRow(&clusterpb.AccessKey{Id: key.GetId(), Secret: key.GetSecret(), SealedSecret: key.GetSealedSecret(), UserId: userID, CreatedUnixMs: key.GetCreatedUnixMs()}), nil
+	return newAccessKeyRow(&clusterpb.AccessKey{
+		Id: key.GetId(), Secret: key.GetSecret(), SealedSecret: key.GetSealedSecret(), UserId: userID,
+		CreatedUnixMs: key.GetCreatedUnixMs(), IsReadOnly: key.GetIsReadOnly(),
+	}), nil
 }
 
 func addAccessKey(m *Map, key *clusterpb.AccessKey) ([]*clusterpb.Row, error) {
@@ -327,14 +332,14 @@ func revokeAccessKey(m *Map, id string) ([]*clusterpb.Row, error) {
 	return deleteAccessKeys(m, []*clusterpb.AccessKey{m.accessKeys[id]})
 }
 
-// deleteAccessKeys refuses to leave the cluster without an administrator's key. The rows carry no secret.
+// deleteAccessKeys refuses to leave the cluster without an administrator's key that can change it. The rows carry no secret.
 func deleteAccessKeys(m *Map, keys []*clusterpb.AccessKey) ([]*clusterpb.Row, error) {
 	var rows []*clusterpb.Row
 	for _, key := range keys {
 		rows = append(rows, markDeleted(newAccessKeyRow(&clusterpb.AccessKey{Id: key.Id})))
 	}
 	for _, key := range m.accessKeys {
-		if m.users[key.UserId].GetAdministrator() && !slices.Contains(keys, key) {
+		if m.users[key.UserId].GetAdministrator() && !key.IsReadOnly && !slices.Contains(keys, key) {
 			return rows, nil
 		}
 	}

@@ -63,7 +63,15 @@ func (m *Member) execute(ctx context.Context, command *clusterpb.Command) error 
 
 // CreateBucket fails with Conflict if the name is taken.
 func (m *Member) CreateBucket(ctx context.Context, name string, ownerID uint64) (*clusterpb.Bucket, error) {
-	bucket := &clusterpb.Bucket{Name: name, OwnerId: ownerID, CreatedUnixMs: time.Now().UnixMilli()}
+	return m.CreateBucketWithLock(ctx, name, ownerID, nil)
+}
+
+// CreateBucketWithLock is CreateBucket that also enables versioning and Object Lock, unless lock is nil.
+func (m *Member) CreateBucketWithLock(ctx context.Context, name string, ownerID uint64, lock *clusterpb.ObjectLock) (*clusterpb.Bucket, error) {
+	bucket := &clusterpb.Bucket{Name: name, OwnerId: ownerID, CreatedUnixMs: time.Now().UnixMilli(), ObjectLock: lock}
+	if lock != nil {
+		bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED
+	}
 	row, err := m.propose(ctx, &clusterpb.Command{Operation: &clusterpb.Command_CreateBucket{CreateBucket: bucket}})
 	return row.GetBucket(), err
 }
@@ -125,12 +133,22 @@ func (m *Member) DeleteUser(ctx context.Context, id uint64) error {
 
 // AddAccessKey creates another access key for a user.
 func (m *Member) AddAccessKey(ctx context.Context, userID uint64) (*clusterpb.AccessKey, error) {
+	return m.addKey(ctx, generateAccessKey(userID))
+}
+
+// AddReadOnlyKey is AddAccessKey for a key that changes nothing.
+func (m *Member) AddReadOnlyKey(ctx context.Context, userID uint64) (*clusterpb.AccessKey, error) {
 	key := generateAccessKey(userID)
+	key.IsReadOnly = true
+	return m.addKey(ctx, key)
+}
+
+func (m *Member) addKey(ctx context.Context, key *clusterpb.AccessKey) (*clusterpb.AccessKey, error) {
 	outcome, err := m.proposeForOutcome(ctx, &clusterpb.Command{Operation: &clusterpb.Command_AddAccessKey{AddAccessKey: key}})
 	if err != nil {
 		return nil, err
 	}
-	return m.getCreatedKey(outcome, key, userID)
+	return m.getCreatedKey(outcome, key, key.UserId)
 }
 
 // RevokeAccessKey fails with Conflict for the last access key of any administrator.

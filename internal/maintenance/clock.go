@@ -33,12 +33,17 @@ func computeClockBounds(readings []time.Time) clockBounds {
 	return clockBounds{notAhead: readings[(len(readings)-1)/2], notBehind: readings[len(readings)/2]}
 }
 
+// ReadReachedTime returns a time that the clocks of most of the shard's answering replicas have reached.
+func ReadReachedTime(ctx context.Context, member *cluster.Member, shardID uint32) (time.Time, error) {
+	clocks, err := readClocks(ctx, member, shardID)
+	return clocks.notAhead, err
+}
+
 // readClocks asks the shard's replicas.
-func (w *shardWorker) readClocks(ctx context.Context) (clockBounds, error) {
+func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (clockBounds, error) {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
-	member := w.objects.Member
-	replicas := member.GetMap().GetReplicas(cluster.GetShardGroup(w.shardID))
+	replicas := member.GetMap().GetReplicas(cluster.GetShardGroup(shardID))
 	readings := make([]time.Time, len(replicas))
 	var calls sync.WaitGroup
 	for index, replica := range replicas {
@@ -50,7 +55,7 @@ func (w *shardWorker) readClocks(ctx context.Context) (clockBounds, error) {
 	}
 	calls.Wait()
 	if readings = slices.DeleteFunc(readings, time.Time.IsZero); len(readings) < 2 {
-		return clockBounds{}, rpc.Errorf(rpc.NotReady, "%d replicas of shard %d reported their time, and expiry needs 2", len(readings), w.shardID)
+		return clockBounds{}, rpc.Errorf(rpc.NotReady, "%d replicas of shard %d reported their time, and expiry needs 2", len(readings), shardID)
 	}
 	return computeClockBounds(readings), nil
 }
@@ -58,7 +63,7 @@ func (w *shardWorker) readClocks(ctx context.Context) (clockBounds, error) {
 // expireByClock aborts abandoned uploads. It also advances the shard's clock, so that a writer
 // whose clock is behind cannot make a noncurrent version or an upload look older than the last call.
 func (w *shardWorker) expireByClock(ctx context.Context) error {
-	clocks, err := w.readClocks(ctx)
+	clocks, err := readClocks(ctx, w.objects.Member, w.shardID)
 	if err != nil {
 		return err
 	}

@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// lifecycleInterval separates the successful passes of one leader over a shard's noncurrent versions.
+	// lifecycleInterval separates the successful passes of one leader over a shard's versions.
 	lifecycleInterval = 6 * time.Hour
 	// maxConcurrentExpirations bounds the deletions that can precede a user's write in one batch.
 	maxConcurrentExpirations = 256
 	day                      = 24 * time.Hour
 )
 
-// startLifecycle has no pass timeout, because a pass keeps no cursor from which the next could continue.
+// startLifecycle has no pass timeout, because credit sets the speed of a pass.
 func (w *shardWorker) startLifecycle() {
 	var nextPass time.Time
 	w.runPeriodically("lifecycle", w.scaleInterval(expiryInterval), func(ctx context.Context) error {
@@ -32,7 +32,7 @@ func (w *shardWorker) startLifecycle() {
 		if !w.isLeader() || !w.needsClock() || startTime.Before(nextPass) {
 			return nil
 		}
-		clocks, err := w.readClocks(ctx)
+		clocks, err := readClocks(ctx, w.objects.Member, w.shardID)
 		if err == nil {
 			clockContext, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 			defer cancel()
@@ -55,12 +55,14 @@ func ApplyLifecycle(ctx context.Context, objects *object.Service, shardID uint32
 	if err != nil {
 		return err
 	}
+	states, err := objects.Metadata.ListBucketStates(ctx, shardID)
+	if err != nil {
+		return err
+	}
 	clusterMap, clock := objects.Member.GetMap(), expiryClock{now, gaps}
-	for _, bucket := range clusterMap.ListBuckets() {
-		if slices.ContainsFunc(bucket.LifecycleRules, func(rule *clusterpb.LifecycleRule) bool {
-			return rule.Enabled && (rule.NoncurrentDays > 0 || rule.ExpireDeleteMarkers)
-		}) {
-			err = errors.Join(err, expireVersions(ctx, objects, shardID, bucket, clock))
+	for _, state := range states {
+		if bucket := clusterMap.GetBucketByID(state.Id); len(bucket.GetLifecycleRules()) > 0 {
+			err = errors.Join(err, expireVersions(ctx, objects.Metadata, shardID, bucket, state, clock))
 		}
 	}
 	uploads, listErr := objects.Metadata.ListOldUploads(ctx, shardID, now.Add(-day))
@@ -75,31 +77,6 @@ func ApplyLifecycle(ctx context.Context, objects *object.Service, shardID uint32
 	}))
 }
 
-func expireVersions(ctx context.Context, objects *object.Service, shardID uint32, bucket *clusterpb.Bucket, clock expiryClock) error {
-	reference, planner := metadatapb.NewBucketRef(bucket), expiryPlanner{rules: bucket.LifecycleRules, clock: clock}
-	deleteVersion := func(ctx context.Context, request *metadatapb.DeleteObject) error {
-		_, err := objects.Metadata.DeleteVersion(ctx, reference, request)
-		return err
-	}
-	flush := func() error {
-		// A delete marker can go only after the versions behind it.
-		err := errors.Join(runExpirations(ctx, planner.versions, deleteVersion), runExpirations(ctx, planner.markers, deleteVersion))
-		planner.versions, planner.markers = nil, nil
-		return err
-	}
-	err := objects.Metadata.ScanHistory(ctx, shardID, reference, func(page []*metadatapb.Object) error {
-		for _, version := range page {
-			planner.visitVersion(version)
-		}
-		return flush()
-	})
-	if err != nil {
-		return err
-	}
-	planner.finishKey()
-	return flush()
-}
-
 // runExpirations ignores the rejections of items that have changed since the scan.
 func runExpirations[Item any](ctx context.Context, items []Item, expire func(context.Context, Item) error) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -108,10 +85,11 @@ func runExpirations[Item any](ctx context.Context, items []Item, expire func(con
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 			defer cancel()
-			if err := expire(ctx, item); !errors.Is(err, metadata.ErrPreconditionFailed) && !errors.Is(err, metadata.ErrNoSuchUpload) {
-				return err
+			err := expire(ctx, item)
+			if errors.Is(err, metadata.ErrPreconditionFailed) || errors.Is(err, metadata.ErrNoSuchUpload) || errors.Is(err, metadata.ErrLocked) {
+				return nil
 			}
-			return nil
+			return err
 		})
 	}
 	return group.Wait()
@@ -127,7 +105,25 @@ type expiryClock struct {
 	gaps []*metadatapb.ClockGap
 }
 
-// isDue rounds the expiry up to the next midnight UTC, as S3 does. Zero days are never due.
+// ComputeExpiry rounds up to the next midnight UTC, as S3 does.
+func ComputeExpiry(startUnixMs int64, days uint32) time.Time {
+	return time.UnixMilli(startUnixMs).Truncate(day).Add(time.Duration(days+1) * day)
+}
+
+// FindExpirationRule returns the rule that first expires the current version of key, or nil.
+func FindExpirationRule(rules []*clusterpb.LifecycleRule, key string) (first *clusterpb.LifecycleRule) {
+	for _, rule := range rules {
+		if rule.ExpirationDays == 0 || !matchesRule(rule, key) {
+			continue
+		}
+		if first == nil || rule.ExpirationDays < first.ExpirationDays {
+			first = rule
+		}
+	}
+	return first
+}
+
+// isDue is false for zero days.
 func (c expiryClock) isDue(recordedUnixMs int64, days uint32) bool {
 	startUnixMs := recordedUnixMs
 	for _, gap := range c.gaps {
@@ -135,15 +131,17 @@ func (c expiryClock) isDue(recordedUnixMs int64, days uint32) bool {
 			startUnixMs = max(startUnixMs, gap.EndUnixMs)
 		}
 	}
-	return days > 0 && !c.now.Before(time.UnixMilli(startUnixMs).Truncate(day).Add(time.Duration(days+1)*day))
+	return days > 0 && !c.now.Before(ComputeExpiry(startUnixMs, days))
 }
 
-// expiryPlanner turns the rows of metadata.Client.ScanHistory into deletions.
+// expiryPlanner turns the rows of metadata.Client.ScanVersions into deletions.
 type expiryPlanner struct {
 	rules []*clusterpb.LifecycleRule
 	clock expiryClock
-	// The planned deletions of noncurrent versions and of current delete markers.
-	versions, markers []*metadatapb.DeleteObject
+	// The planned deletions of noncurrent versions, of current delete markers and of current versions.
+	versions, markers, currentVersions []*metadatapb.DeleteObject
+	// finishedKey is the last key whose deletions have all been planned.
+	finishedKey string
 
 	// These describe the key being visited. marker is its current delete marker, while no version behind it remains.
 	key             string
@@ -164,7 +162,12 @@ func (p *expiryPlanner) visitVersion(version *metadatapb.Object) {
 		p.keyRules = slices.DeleteFunc(append(p.keyRules[:0], p.rules...), func(rule *clusterpb.LifecycleRule) bool { return !matchesRule(rule, p.key) })
 	}
 	if version.IsCurrent() {
-		p.marker = version
+		if version.DeleteMarker {
+			p.marker = version
+		} else if p.isOld(version) {
+			expiry := &metadatapb.Expiry{Index: version.Index, ModifiedUnixMs: version.ModifiedUnixMs}
+			p.currentVersions = append(p.currentVersions, &metadatapb.DeleteObject{Key: version.Key, Expiry: expiry})
+		}
 		return
 	}
 	// Of the rules that are due, the one that keeps the fewest versions decides, so that the shard's count agrees.
@@ -174,17 +177,26 @@ func (p *expiryPlanner) visitVersion(version *metadatapb.Object) {
 			decisive = rule
 		}
 	}
-	if decisive != nil && p.noncurrentCount >= decisive.NewerNoncurrentCount {
-		p.versions = append(p.versions, newExpiration(version, decisive.NewerNoncurrentCount))
+	nowUnixMs := p.clock.now.UnixMilli()
+	if decisive != nil && p.noncurrentCount >= decisive.NewerNoncurrentCount && !version.Lock.IsActiveAt(nowUnixMs) {
+		request := newExpiration(version, decisive.NewerNoncurrentCount)
+		request.LockOverride = &metadatapb.LockOverride{ReachedUnixMs: nowUnixMs}
+		p.versions = append(p.versions, request)
 	} else {
 		p.marker = nil
 		p.noncurrentCount++
 	}
 }
 
+// isOld reports whether a current version or delete marker has reached the age of a rule's Expiration.Days.
+func (p *expiryPlanner) isOld(version *metadatapb.Object) bool {
+	days := FindExpirationRule(p.keyRules, version.Key).GetExpirationDays()
+	return p.clock.isDue(max(version.ModifiedUnixMs, version.ClockUnixMs), days)
+}
+
 func (p *expiryPlanner) finishKey() {
-	if p.marker != nil && slices.ContainsFunc(p.keyRules, (*clusterpb.LifecycleRule).GetExpireDeleteMarkers) {
+	if p.marker != nil && (p.isOld(p.marker) || slices.ContainsFunc(p.keyRules, (*clusterpb.LifecycleRule).GetExpireDeleteMarkers)) {
 		p.markers = append(p.markers, newExpiration(p.marker, 0))
 	}
-	p.marker = nil
+	p.marker, p.finishedKey = nil, p.key
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
@@ -31,7 +32,7 @@ func TestWriterWhoseClockIsBehindCannotAdvanceAnExpiry(t *testing.T) {
 	require.NoError(t, records.SetClock(f.ctx, shardID, getTime()))
 	require.NoError(t, f.objects.SetLifecycle(f.ctx, f.bucket, []*clusterpb.LifecycleRule{{Enabled: true, NoncurrentDays: 30}}))
 	countNoncurrent := func(t require.TestingT) (count int) {
-		require.NoError(t, records.ScanHistory(f.ctx, shardID, metadatapb.NewBucketRef(member.GetMap().GetBucket(bucketName)), func(page []*metadatapb.Object) error {
+		require.NoError(t, records.ScanVersions(f.ctx, shardID, metadatapb.NewBucketRef(member.GetMap().GetBucket(bucketName)), metadata.ListOptions{}, true, func(page []*metadatapb.Object) error {
 			count += len(page)
 			return nil
 		}))

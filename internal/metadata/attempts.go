@@ -27,7 +27,7 @@ func isRequestedByUser(mutation *metadatapb.Mutation) bool {
 	switch mutation.Operation.(type) {
 	case *metadatapb.Mutation_PutObject, *metadatapb.Mutation_DeleteObject, *metadatapb.Mutation_SetTags,
 		*metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_CompleteUpload, *metadatapb.Mutation_AbortUpload,
-		*metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
+		*metadatapb.Mutation_SetLock, *metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
 		return true
 	}
 	return false

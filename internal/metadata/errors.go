@@ -2,6 +2,7 @@ package metadata
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -16,6 +17,7 @@ var (
 	ErrNoSuchKey          = errors.New("key does not exist")
 	ErrNoSuchVersion      = errors.New("version does not exist")
 	ErrPreconditionFailed = errors.New("precondition failed")
+	ErrLocked             = errors.New("protected by Object Lock")
 	ErrNoSuchUpload       = errors.New("multipart upload does not exist")
 	ErrPartChanged        = errors.New("part was replaced during completion")
 	ErrNoSuchSnapshot     = errors.New("snapshot does not exist")
@@ -83,6 +85,8 @@ func convertCode(code metadatapb.Code, message string) error {
 		return nil
 	case metadatapb.Code_CODE_INVALID:
 		return rpc.Errorf(rpc.Invalid, "%s", message)
+	case metadatapb.Code_CODE_LOCKED:
+		return fmt.Errorf("%w: %s", ErrLocked, message)
 	case metadatapb.Code_CODE_ATTEMPT_VOID:
 		return rpc.Errorf(rpc.NotReady, "%s", message)
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -27,6 +28,12 @@ func (c *Client) DeleteVersion(ctx context.Context, bucket *metadatapb.BucketRef
 // SetVersionTags replaces a version's tags. In a versioned bucket it returns the version's VersionId.
 func (c *Client) SetVersionTags(ctx context.Context, bucket *metadatapb.BucketRef, request *metadatapb.SetTags) (*metadatapb.Object, error) {
 	return c.changeVersion(ctx, request.Key, &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_SetTags{SetTags: request}})
+}
+
+// SetLock changes a version's retention or legal hold, and returns its VersionId.
+func (c *Client) SetLock(ctx context.Context, bucket *metadatapb.BucketRef, request *metadatapb.SetLock) (*metadatapb.Object, error) {
+	operation := &metadatapb.Mutation_SetLock{SetLock: request}
+	return c.changeVersion(ctx, request.Key, &metadatapb.Mutation{Bucket: bucket, Operation: operation})
 }
 
 func (c *Client) changeVersion(ctx context.Context, key string, mutation *metadatapb.Mutation) (*metadatapb.Object, error) {
@@ -71,9 +78,24 @@ func readVersionPage(ctx context.Context, versions *merger[*metadatapb.Object], 
 	return newListing(entries, truncated), nil
 }
 
-// ScanHistory streams one shard's noncurrent versions and delete markers, in the order of ListVersions.
-func (c *Client) ScanHistory(ctx context.Context, shardID uint32, bucket *metadatapb.BucketRef, visit func(page []*metadatapb.Object) error) error {
-	return scanShard(ctx, c, shardID, newVersionQuery(bucket, ListOptions{}, 0, true), (*metadatapb.Answer).GetObjects, visit)
+// ScanVersions streams one shard's versions and delete markers, in the order of ListVersions. options has no delimiter
+// or limit. historyOnly leaves out the current versions that are not delete markers.
+func (c *Client) ScanVersions(ctx context.Context, shardID uint32, bucket *metadatapb.BucketRef, options ListOptions,
+	historyOnly bool, visit func(page []*metadatapb.Object) error,
+) error {
+	query := newVersionQuery(bucket, options, 0, historyOnly)
+	return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetObjects, visit)
+}
+
+// SetLifecycleCursor records the last key that a pass of bucket's lifecycle rules has handled in a shard, or "" at its end.
+// It takes the credit for scannedCount rows of that pass and for its next deletionCount deletions.
+func (c *Client) SetLifecycleCursor(ctx context.Context, shardID uint32, bucket *metadatapb.BucketRef, key string,
+	scannedCount, deletionCount int,
+) error {
+	work := credit.Work{Class: credit.Maintenance, Cost: uint32(scannedCount/scannedRowsPerCredit + deletionCount)}
+	operation := &metadatapb.Mutation_SetLifecycleCursor{SetLifecycleCursor: key}
+	_, err := c.applyToShard(credit.WithWork(ctx, work), shardID, &metadatapb.Mutation{Bucket: bucket, Operation: operation}, direct)
+	return err
 }
 
 // SetClock gives a shard a lower bound for the times that it records for lifecycle rules.

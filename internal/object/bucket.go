@@ -32,6 +32,11 @@ func (s *Service) ResolveBucket(ctx context.Context, name string) (*clusterpb.Bu
 
 // CreateBucket creates a bucket, or fails with ErrBucketExists.
 func (s *Service) CreateBucket(ctx context.Context, name string, ownerID uint64) (*clusterpb.Bucket, error) {
+	return s.CreateBucketWithLock(ctx, name, ownerID, nil)
+}
+
+// CreateBucketWithLock is CreateBucket that also enables versioning and Object Lock, unless lock is nil.
+func (s *Service) CreateBucketWithLock(ctx context.Context, name string, ownerID uint64, lock *clusterpb.ObjectLock) (*clusterpb.Bucket, error) {
 	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
 	defer cancel()
 	// Clients create an existing bucket before each upload, and that needs no shard.
@@ -40,7 +45,7 @@ func (s *Service) CreateBucket(ctx context.Context, name string, ownerID uint64)
 			return nil, err
 		}
 	}
-	bucket, err := s.Member.CreateBucket(ctx, name, ownerID)
+	bucket, err := s.Member.CreateBucketWithLock(ctx, name, ownerID, lock)
 	if rpc.GetCode(err) == rpc.Conflict {
 		return nil, ErrBucketExists
 	}

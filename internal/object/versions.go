@@ -2,12 +2,17 @@ package object
 
 import (
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
+
+// ErrInvalidBucketState means that a bucket's versioning and Object Lock would contradict each other.
+var ErrInvalidBucketState = errors.New("invalid bucket state")
 
 // SetVersioning enables or suspends versioning. On success no shard accepts a write under the previous state.
 func (s *Service) SetVersioning(ctx context.Context, bucket *clusterpb.Bucket, state clusterpb.Versioning) error {
@@ -23,6 +28,13 @@ func (s *Service) SetLifecycle(ctx context.Context, bucket *clusterpb.Bucket, ru
 	})
 }
 
+// SetObjectLock enables Object Lock or replaces its default retention. On success every write gets that default.
+func (s *Service) SetObjectLock(ctx context.Context, bucket *clusterpb.Bucket, lock *clusterpb.ObjectLock) error {
+	return s.reconfigureBucket(ctx, bucket, func(ctx context.Context) (*clusterpb.Bucket, error) {
+		return s.Member.SetObjectLock(ctx, bucket.Id, lock)
+	})
+}
+
 // reconfigureBucket fences after it has changed the map, because a rejected request needs the new generation to exist.
 func (s *Service) reconfigureBucket(ctx context.Context, bucket *clusterpb.Bucket, change func(context.Context) (*clusterpb.Bucket, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, getStepTimeout(ctx))
@@ -33,6 +45,8 @@ func (s *Service) reconfigureBucket(ctx context.Context, bucket *clusterpb.Bucke
 		return ErrBucketReplaced
 	case rpc.GetCode(err) == rpc.Absent:
 		return ErrNoSuchBucket
+	case rpc.GetCode(err) == rpc.Conflict:
+		return fmt.Errorf("%w: %s", ErrInvalidBucketState, err.Error())
 	case err != nil:
 		return err
 	}
@@ -68,6 +82,13 @@ func (s *Service) DeleteVersion(ctx context.Context, bucket *clusterpb.Bucket, r
 func (s *Service) SetVersionTags(ctx context.Context, bucket *clusterpb.Bucket, request *metadatapb.SetTags) (*metadatapb.Object, error) {
 	return callWithBucket(ctx, s, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
 		return s.Metadata.SetVersionTags(ctx, ref, request)
+	})
+}
+
+// SetLock is metadata.Client.SetLock under the bucket's current generation.
+func (s *Service) SetLock(ctx context.Context, bucket *clusterpb.Bucket, request *metadatapb.SetLock) (*metadatapb.Object, error) {
+	return callWithBucket(ctx, s, bucket, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
+		return s.Metadata.SetLock(ctx, ref, request)
 	})
 }
 

@@ -136,11 +136,21 @@ func (h *handler) deleteUser(c *call) error {
 }
 
 func (h *handler) addAccessKey(c *call) (credentials *api.UserCredentials, err error) {
+	isReadOnly, err := c.parseBoolean("read_only")
+	if err != nil {
+		return nil, err
+	}
+	addKey := h.objects.Member.AddAccessKey
+	if isReadOnly {
+		addKey = h.objects.Member.AddReadOnlyKey
+	}
 	d := h.openDirectory(c)
 	user := d.resolveSubject(c)
 	err = h.applyChange(c, d, user.GetName(), func(ctx context.Context) error {
-		key, err := h.objects.Member.AddAccessKey(ctx, user.Id)
-		credentials = &api.UserCredentials{Name: user.Name, AccessKey: key.GetId(), SecretKey: key.GetSecret()}
+		key, err := addKey(ctx, user.Id)
+		credentials = &api.UserCredentials{
+			Name: user.Name, AccessKey: key.GetId(), SecretKey: key.GetSecret(), ReadOnly: key.GetIsReadOnly(),
+		}
 		return err
 	})
 	return credentials, err
@@ -160,7 +170,11 @@ func (h *handler) revokeAccessKey(c *call) error {
 	d, id := h.openDirectory(c), c.PathValue("id")
 	key := d.GetAccessKey(id)
 	d.require(key != nil && (c.user.Administrator || key.UserId == c.user.Id), rpc.Absent, "access key %.80q does not exist", id)
-	d.require(key.GetUserId() != c.user.Id || len(d.ListAccessKeys(c.user.Id)) > 1, rpc.Conflict, "access key %q is the caller's only key; add another one first", id)
+	keepsKey := slices.ContainsFunc(d.ListAccessKeys(c.user.Id), func(other *clusterpb.AccessKey) bool {
+		return other.Id != id && !other.IsReadOnly
+	})
+	d.require(key.GetUserId() != c.user.Id || key.GetIsReadOnly() || keepsKey, rpc.Conflict,
+		"access key %q is the caller's only key that can make changes; add another one first", id)
 	return h.applyChange(c, d, id, func(ctx context.Context) error { return h.objects.Member.RevokeAccessKey(ctx, id) })
 }
 

@@ -137,7 +137,7 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 			c := &call{Request: request, response: response, ticket: h.admission.NewTicket(response)}
 			defer c.ticket.Release()
 			c.beginDeadline(route.path)
-			err := h.authorize(c, route.access)
+			err := h.authorize(c, &route)
 			monitored := monitor.GetRequest(response)
 			response.Header().Set(monitor.RequestIDHeader, monitored.ID)
 			monitored.Operation, monitored.User = name, c.user.GetName()
@@ -175,7 +175,7 @@ func NewHandler(authenticator *auth.Authenticator, objects *object.Service, jobs
 	})
 }
 
-func (h *handler) authorize(c *call, required access) (err error) {
+func (h *handler) authorize(c *call, r *route) (err error) {
 	if err := h.requireRecentMap(c); err != nil {
 		return err
 	}
@@ -183,7 +183,10 @@ func (h *handler) authorize(c *call, required access) (err error) {
 		return err
 	}
 	c.ticket.UserID = c.user.Id
-	if required == accessAdministrator && !c.user.Administrator {
+	if c.user.HasReadOnlyKey && r.method != http.MethodGet {
+		return rpc.Errorf(rpc.Denied, "the access key is read-only, and %s %s needs one that can make changes", r.method, r.path)
+	}
+	if r.access == accessAdministrator && !c.user.Administrator {
 		return rpc.Errorf(rpc.Denied, "user %q is not an administrator", c.user.Name)
 	}
 	return nil

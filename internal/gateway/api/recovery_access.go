@@ -43,7 +43,7 @@ func (c *call) beginChange() (context.Context, context.CancelFunc) {
 }
 
 func describeAccessKey(key *clusterpb.AccessKey, user *clusterpb.User) api.AccessKey {
-	described := api.AccessKey{AccessKey: key.Id, User: user.GetName(), Suspended: key.IsSuspended}
+	described := api.AccessKey{AccessKey: key.Id, User: user.GetName(), Suspended: key.IsSuspended, ReadOnly: key.IsReadOnly}
 	if key.CreatedUnixMs != 0 {
 		described.CreatedAt = time.UnixMilli(key.CreatedUnixMs).UTC()
 	}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -35,7 +37,11 @@ func NewAuthenticator(objects *object.Service, issuer *pki.KeyIssuer) *Authentic
 				"access key %q is suspended since a recovery of the cluster; an administrator resumes it with 'mobula admin key resume'", key.Id)
 		}
 		secret, err = objects.Member.OpenSecret(key)
-		return current.GetUser(key.UserId), secret, err
+		if user = current.GetUser(key.UserId); user != nil && key.IsReadOnly {
+			user = proto.CloneOf(user)
+			user.HasReadOnlyKey = true
+		}
+		return user, secret, err
 	}
 	return &Authenticator{getTime: time.Now, findAccount: findAccount}
 }

@@ -132,7 +132,7 @@ func testVirtualHosts(t *testing.T, f *fixture) {
 func testUnimplementedFeatures(_ *testing.T, f *fixture) {
 	f.putObject("key", []byte("original"))
 	for _, method := range []string{"GET", "PUT", "POST", "DELETE"} {
-		for _, path := range []string{"/key?acl", "/key?retention", "/key?legal-hold", "/key?unknown", "/key?=x", "/key?tagging&acl",
+		for _, path := range []string{"/key?acl", "/key?torrent", "/key?unknown", "/key?=x", "/key?tagging&acl",
 			"?acl", "?policy", "?cors", "?tagging", "?unknown"} {
 			f.requireStatus(501, method, path, "<Document/>")
 		}
@@ -146,7 +146,7 @@ func testUnimplementedFeatures(_ *testing.T, f *fixture) {
 	f.requireStatus(501, "PUT", "/key?x-amz-acl=public-read", "replacement")
 	for name, value := range map[string]string{
 		"X-Amz-Server-Side-Encryption": "AES256", "X-Amz-Server-Side-Encryption-Customer-Key": "a2V5", "X-Amz-Acl": "public-read",
-		"X-Amz-Grant-Read": "id=7", "X-Amz-Object-Lock-Mode": "COMPLIANCE", "X-Amz-Storage-Class": "GLACIER", "X-Amz-Write-Offset-Bytes": "8",
+		"X-Amz-Grant-Read": "id=7", "X-Amz-Storage-Class": "GLACIER", "X-Amz-Write-Offset-Bytes": "8",
 		"X-Amz-Future-Feature": "on", "Content-Range": "bytes 0-10/20", "If-Unmodified-Since": "Fri, 08 Jan 1999 09:00:00 GMT",
 	} {
 		f.requireStatus(501, "PUT", "/key", "replacement", name, value)

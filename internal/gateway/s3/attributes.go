@@ -29,9 +29,12 @@ var storedHeaders = []storedHeader{
 
 type storedHeader struct{ canonicalName, storedName string }
 
-// parseAttributes returns the stored headers and the tags of a new object.
-func parseAttributes(header http.Header) (attributes *metadatapb.Attributes, err error) {
-	attributes = new(metadatapb.Attributes)
+// parseAttributes returns the stored headers and the tags of a new object, and the lock that it asks for.
+func (e *exchange) parseAttributes() (attributes *metadatapb.Attributes, err error) {
+	attributes, header := new(metadatapb.Attributes), e.request.Header
+	if attributes.RequestedLock, err = e.parseLockHeaders(); err != nil {
+		return nil, err
+	}
 	if attributes.Headers, err = parseStoredHeaders(header); err != nil {
 		return nil, err
 	}

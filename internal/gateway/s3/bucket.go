@@ -46,12 +46,17 @@ func (e *exchange) createBucket() error {
 	if len(configuration.Unknown) > 0 {
 		return newNotImplemented("CreateBucket with the element %q", configuration.Unknown[0].XMLName.Local)
 	}
-	_, err := e.objects.CreateBucket(e.ctx, e.bucketName, e.user.Id)
+	var lock *clusterpb.ObjectLock
+	if strings.EqualFold(e.getHeader(bucketLockHeader), "true") {
+		lock = new(clusterpb.ObjectLock)
+	}
+	_, err := e.objects.CreateBucketWithLock(e.ctx, e.bucketName, e.user.Id, lock)
 	if errors.Is(err, object.ErrBucketExists) {
 		existing, resolveErr := e.objects.ResolveBucket(e.ctx, e.bucketName)
 		if resolveErr == nil && existing.OwnerId == e.user.Id {
 			// S3 lets the owner repeat the creation in this region only.
-			if strings.Contains(e.getHeader("Authorization"), "/"+defaultRegion+"/s3/") {
+			lacksLock := lock != nil && existing.ObjectLock == nil
+			if !lacksLock && strings.Contains(e.getHeader("Authorization"), "/"+defaultRegion+"/s3/") {
 				return nil
 			}
 			return auth.Errorf(http.StatusConflict, "BucketAlreadyOwnedByYou", "bucket %q already exists, and you own it", e.bucketName)

@@ -141,7 +141,10 @@ func (c *completion) selectParts(upload *metadatapb.Upload, stored []*metadatapb
 	if err != nil {
 		return nil, nil, err
 	}
-	return selected, &metadatapb.Attributes{Headers: upload.Attributes.GetHeaders(), Tags: upload.Attributes.GetTags(), Checksum: objectChecksum}, nil
+	return selected, &metadatapb.Attributes{
+		Headers: upload.Attributes.GetHeaders(), Tags: upload.Attributes.GetTags(), Checksum: objectChecksum,
+		RequestedLock: upload.Attributes.GetRequestedLock(),
+	}, nil
 }
 
 func (p *completedPart) newError(format string, arguments ...any) error {

@@ -86,7 +86,7 @@ func (e *exchange) parseCopyOptions() (options copyOptions, err error) {
 	if options.replaceTags, err = e.parseDirective("X-Amz-Tagging-Directive"); err != nil {
 		return options, err
 	}
-	if options.replacement, err = parseAttributes(e.request.Header); err != nil {
+	if options.replacement, err = e.parseAttributes(); err != nil {
 		return options, err
 	}
 	if options.algorithm, err = parseAlgorithm(e.getHeader("X-Amz-Checksum-Algorithm")); err != nil {
@@ -122,6 +122,7 @@ func (o *copyOptions) chooseAlgorithm(source *metadatapb.Object) *algorithm {
 
 func (o *copyOptions) deriveAttributes(source *metadatapb.Object) *metadatapb.Attributes {
 	attributes := &metadatapb.Attributes{Headers: source.Attributes.GetHeaders(), Tags: source.Attributes.GetTags(), Checksum: source.Attributes.GetChecksum()}
+	attributes.RequestedLock = o.replacement.RequestedLock // A copy never inherits a lock.
 	if o.replaceHeaders {
 		attributes.Headers = o.replacement.Headers
 	}

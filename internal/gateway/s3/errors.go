@@ -40,6 +40,8 @@ var knownErrors = []struct {
 	{metadata.ErrNoSuchVersion, http.StatusNotFound, "NoSuchVersion"},
 	{metadata.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"},
 	{metadata.ErrPreconditionFailed, http.StatusPreconditionFailed, "PreconditionFailed"},
+	{metadata.ErrLocked, http.StatusForbidden, "AccessDenied"},
+	{object.ErrInvalidBucketState, http.StatusConflict, "InvalidBucketState"},
 	{metadata.ErrPartChanged, http.StatusBadRequest, "InvalidPart"},
 	{metadata.ErrStaleBucket, http.StatusServiceUnavailable, "ServiceUnavailable"},
 	{object.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"},

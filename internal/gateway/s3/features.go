@@ -13,6 +13,8 @@ const userMetadataPrefix = "X-Amz-Meta-"
 // supportedHeaders lists the x-amz-* request headers besides user metadata and checksums, each with its
 // supported values, or nil for any value. Any other x-amz-* header asks for a feature that does not exist.
 var supportedHeaders = map[string][]string{
+	bucketLockHeader:                        {"true", "false"},
+	bypassHeader:                            {"true", "false"},
 	"X-Amz-Checksum-Algorithm":              nil,
 	"X-Amz-Checksum-Mode":                   nil,
 	"X-Amz-Checksum-Type":                   nil,
@@ -39,15 +41,13 @@ var supportedHeaders = map[string][]string{
 	"X-Amz-Trailer":                         nil,
 
 	// These values describe what every bucket and object already is.
-	"X-Amz-Acl":                        {"", "private", "bucket-owner-full-control"},
-	"X-Amz-Bucket-Namespace":           {"global"},
-	"X-Amz-Bucket-Object-Lock-Enabled": {"false"},
-	"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
-	"X-Amz-Storage-Class":              {"", storageClass},
+	"X-Amz-Acl":              {"", "private", "bucket-owner-full-control"},
+	"X-Amz-Bucket-Namespace": {"global"},
+	"X-Amz-Object-Ownership": {"BucketOwnerEnforced"},
+	"X-Amz-Storage-Class":    {"", storageClass},
 
 	// These have no effect without the feature that they qualify.
 	"X-Amz-Api-Version":                            nil,
-	"X-Amz-Bypass-Governance-Retention":            nil,
 	"X-Amz-Object-Annotation-Directive":            nil,
 	"X-Amz-Optional-Object-Attributes":             nil,
 	"X-Amz-Request-Payer":                          nil,
@@ -62,7 +62,7 @@ func (o *operation) checkHeaders(header http.Header) error {
 	mutates := o.method != http.MethodGet && o.method != http.MethodHead
 	for name, values := range header {
 		switch {
-		case strings.HasPrefix(name, userMetadataPrefix), slices.Contains(o.conditions, name):
+		case strings.HasPrefix(name, userMetadataPrefix), slices.Contains(o.conditions, name), slices.Contains(o.headers, name):
 		case strings.HasPrefix(name, "X-Amz-"):
 			supportedValues, supported := supportedHeaders[name]
 			if !supported && algorithmsByHeader[name] == nil {

@@ -164,6 +164,8 @@ func (d *download) sendHeader() {
 	d.setHeader("Accept-Ranges", "bytes")
 	d.setHeader("Content-Length", strconv.FormatInt(selected.length, 10))
 	d.setStoredHeaders(version.Attributes)
+	d.setLockHeaders(version.Lock)
+	d.setExpirationHeader(version)
 	if d.wholeMD5 != "" {
 		d.setHeader(wholeMD5Header, d.wholeMD5)
 	}

@@ -19,6 +19,8 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
@@ -43,6 +45,8 @@ type Handler struct {
 	admission      *admission.Controller
 	keepAliveDelay time.Duration
 	wholeMD5s      *wholeMD5Cache
+	// clockReads shares the reads of a shard's clocks.
+	clockReads singleflight.Group
 }
 
 // NewHandler returns the S3 endpoint. It must receive request paths unmodified, so it cannot be mounted on an http.ServeMux.
@@ -141,6 +145,9 @@ func (e *exchange) serveRequest() (err error) {
 	}
 	e.monitored.Operation = selected.name
 	e.auditOperation(selected)
+	if e.user.HasReadOnlyKey && selected.method != http.MethodGet && selected.method != http.MethodHead {
+		return auth.Errorf(http.StatusForbidden, "AccessDenied", "the access key is read-only, and %s is a change", selected.name)
+	}
 	return e.runAttempt(selected)
 }
 

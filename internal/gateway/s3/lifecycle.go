@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/xml"
+	"fmt"
 	"net/http"
+	"net/url"
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -28,6 +32,7 @@ type lifecycleRule struct {
 		Unknown unknownElements `xml:",any"`
 	}
 	Expiration []struct {
+		Days                      []int64
 		ExpiredObjectDeleteMarker bool
 		Unknown                   unknownElements `xml:",any"`
 	}
@@ -58,6 +63,12 @@ func (r *lifecycleRule) convertRule() (*clusterpb.LifecycleRule, error) {
 	}
 	for _, action := range r.Expiration {
 		rule.ExpireDeleteMarkers, err = action.ExpiredObjectDeleteMarker, cmp.Or(err, action.Unknown.checkEmpty("Expiration"))
+		for _, days := range action.Days {
+			rule.ExpirationDays, err = uint32(days), cmp.Or(err, checkRuleNumber("Days", days, maxLifecycleDays))
+		}
+		if len(action.Days) > 1 || len(action.Days) > 0 && action.ExpiredObjectDeleteMarker {
+			err = newBadRequest("MalformedXML", "Expiration of rule %q must have either one Days or ExpiredObjectDeleteMarker", r.ID)
+		}
 	}
 	for _, action := range r.NoncurrentVersionExpiration {
 		rule.NoncurrentDays = uint32(action.NoncurrentDays)
@@ -155,9 +166,10 @@ func (d *document) addLifecycleRule(rule *clusterpb.LifecycleRule) {
 	addParent("Filter", !rule.LegacyPrefix, func() { d.addText("Prefix", rule.Prefix) })
 	d.addText("Status", map[bool]string{true: "Enabled", false: "Disabled"}[rule.Enabled])
 	// A rule without another action had ExpiredObjectDeleteMarker false, and needs it to be valid.
-	addParent("Expiration", rule.ExpireDeleteMarkers || rule.NoncurrentDays+rule.AbortUploadDays == 0, func() {
+	addParent("Expiration", rule.ExpireDeleteMarkers || rule.ExpirationDays+rule.NoncurrentDays+rule.AbortUploadDays == 0, func() {
 		d.addBoolean("ExpiredObjectDeleteMarker", rule.ExpireDeleteMarkers)
 	})
+	addParent("Expiration", rule.ExpirationDays > 0, func() { d.addInteger("Days", int64(rule.ExpirationDays)) })
 	addParent("NoncurrentVersionExpiration", rule.NoncurrentDays > 0, func() {
 		d.addInteger("NoncurrentDays", int64(rule.NoncurrentDays))
 		if rule.NewerNoncurrentCount > 0 {
@@ -166,4 +178,14 @@ func (d *document) addLifecycleRule(rule *clusterpb.LifecycleRule) {
 	})
 	addParent("AbortIncompleteMultipartUpload", rule.AbortUploadDays > 0, func() { d.addInteger("DaysAfterInitiation", int64(rule.AbortUploadDays)) })
 	d.closeElement("Rule")
+}
+
+// setExpirationHeader names the earliest time at which a rule expires version. It does nothing for a part.
+func (e *exchange) setExpirationHeader(version *metadatapb.Object) {
+	rule := maintenance.FindExpirationRule(e.bucket.GetLifecycleRules(), e.key)
+	if rule == nil || !version.IsCurrent() || e.query.Has("uploadId") {
+		return
+	}
+	date := maintenance.ComputeExpiry(version.ModifiedUnixMs, rule.ExpirationDays).UTC().Format(http.TimeFormat)
+	e.setHeader("x-amz-expiration", fmt.Sprintf("expiry-date=%q, rule-id=%q", date, url.PathEscape(rule.Id)))
 }

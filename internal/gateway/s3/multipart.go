@@ -65,7 +65,7 @@ func parseChecksumType(chosen *algorithm, typeName string) (*metadatapb.ClientCh
 }
 
 func (e *exchange) createMultipartUpload() error {
-	attributes, err := parseAttributes(e.request.Header)
+	attributes, err := e.parseAttributes()
 	if err != nil {
 		return err
 	}

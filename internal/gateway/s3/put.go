@@ -9,7 +9,7 @@ import (
 )
 
 func (e *exchange) putObject() error {
-	attributes, err := parseAttributes(e.request.Header)
+	attributes, err := e.parseAttributes()
 	if err != nil {
 		return err
 	}
@@ -40,6 +40,7 @@ func (e *exchange) putObject() error {
 func (e *exchange) answerPut(version *metadatapb.Object) {
 	e.setETag(version.Md5, 0)
 	e.setNewVersionHeader(version)
+	e.setExpirationHeader(version)
 	if checksum := version.Attributes.GetChecksum(); checksum != nil {
 		e.setChecksumHeader(checksum, 0)
 		e.setHeader("x-amz-checksum-type", checksumTypeFullObject)

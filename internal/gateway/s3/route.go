@@ -21,8 +21,10 @@ type operation struct {
 	copies bool
 	// conditions lists the If-* headers that the operation evaluates.
 	conditions []string
-	access     access
-	run        func(*exchange) error
+	// headers lists the x-amz-* headers that only some operations evaluate.
+	headers []string
+	access  access
+	run     func(*exchange) error
 }
 
 var (
@@ -53,6 +55,9 @@ var bucketOperations = []operation{
 	{name: "GetBucketLifecycleConfiguration", method: http.MethodGet, subresource: "lifecycle", access: accessOwner, run: (*exchange).getBucketLifecycle},
 	{name: "PutBucketLifecycleConfiguration", method: http.MethodPut, subresource: "lifecycle", access: accessOwner, run: (*exchange).putBucketLifecycle},
 	{name: "DeleteBucketLifecycle", method: http.MethodDelete, subresource: "lifecycle", access: accessOwner, run: (*exchange).deleteBucketLifecycle},
+	{name: "GetObjectLockConfiguration", method: http.MethodGet, subresource: "object-lock", run: (*exchange).getObjectLockConfiguration},
+	{name: "PutObjectLockConfiguration", method: http.MethodPut, subresource: "object-lock", access: accessOwner,
+		run: (*exchange).putObjectLockConfiguration},
 	{name: "DeleteObjects", method: http.MethodPost, subresource: "delete", access: accessAnyGrant, run: (*exchange).deleteObjects},
 	{name: "ListObjects", method: http.MethodGet, access: accessRead, run: (*exchange).listObjectsV1,
 		parameters: []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}},
@@ -64,16 +69,24 @@ var bucketOperations = []operation{
 var objectOperations = []operation{
 	{name: "UploadPart", method: http.MethodPut, subresource: "uploadId", parameters: partParameters, access: accessWrite, run: (*exchange).uploadPart},
 	{name: "UploadPartCopy", method: http.MethodPut, subresource: "uploadId", parameters: partParameters, copies: true, access: accessWrite, run: (*exchange).uploadPartCopy},
-	{name: "CreateMultipartUpload", method: http.MethodPost, subresource: "uploads", access: accessWrite, run: (*exchange).createMultipartUpload},
+	{name: "CreateMultipartUpload", method: http.MethodPost, subresource: "uploads", headers: lockHeaders, access: accessWrite, run: (*exchange).createMultipartUpload},
 	{name: "CompleteMultipartUpload", method: http.MethodPost, subresource: "uploadId", conditions: writeConditions, access: accessWrite, run: (*exchange).completeMultipartUpload},
 	{name: "AbortMultipartUpload", method: http.MethodDelete, subresource: "uploadId", access: accessWrite, run: (*exchange).abortMultipartUpload},
 	{name: "ListParts", method: http.MethodGet, subresource: "uploadId", parameters: []string{"max-parts", "part-number-marker"}, access: accessWrite, run: (*exchange).listParts},
 	{name: "GetObjectTagging", method: http.MethodGet, subresource: "tagging", parameters: versionParameters, access: accessRead, run: (*exchange).getObjectTagging},
 	{name: "PutObjectTagging", method: http.MethodPut, subresource: "tagging", parameters: versionParameters, access: accessWrite, run: (*exchange).putObjectTagging},
 	{name: "DeleteObjectTagging", method: http.MethodDelete, subresource: "tagging", parameters: versionParameters, access: accessWrite, run: (*exchange).deleteObjectTagging},
+	{name: "GetObjectRetention", method: http.MethodGet, subresource: "retention", parameters: versionParameters,
+		access: accessRead, run: (*exchange).getObjectRetention},
+	{name: "PutObjectRetention", method: http.MethodPut, subresource: "retention", parameters: versionParameters,
+		access: accessOwner, run: (*exchange).putObjectRetention},
+	{name: "GetObjectLegalHold", method: http.MethodGet, subresource: "legal-hold", parameters: versionParameters,
+		access: accessRead, run: (*exchange).getObjectLegalHold},
+	{name: "PutObjectLegalHold", method: http.MethodPut, subresource: "legal-hold", parameters: versionParameters,
+		access: accessOwner, run: (*exchange).putObjectLegalHold},
 	{name: "GetObjectAttributes", method: http.MethodGet, subresource: "attributes", parameters: versionParameters, access: accessRead, run: (*exchange).getObjectAttributes},
-	{name: "PutObject", method: http.MethodPut, conditions: writeConditions, access: accessWrite, run: (*exchange).putObject},
-	{name: "CopyObject", method: http.MethodPut, copies: true, conditions: writeConditions, access: accessWrite, run: (*exchange).copyObject},
+	{name: "PutObject", method: http.MethodPut, headers: lockHeaders, conditions: writeConditions, access: accessWrite, run: (*exchange).putObject},
+	{name: "CopyObject", method: http.MethodPut, copies: true, headers: lockHeaders, conditions: writeConditions, access: accessWrite, run: (*exchange).copyObject},
 	{name: "GetObject", method: http.MethodGet, parameters: readParameters, conditions: readConditions, access: accessRead, run: (*exchange).getObject},
 	{name: "HeadObject", method: http.MethodHead, parameters: readParameters, conditions: readConditions, access: accessRead, run: (*exchange).headObject},
 	{name: "DeleteObject", method: http.MethodDelete, parameters: versionParameters, conditions: []string{"If-Match", api.IfVersionHeader}, access: accessWrite, run: (*exchange).deleteObject},

@@ -84,12 +84,11 @@ func (e *exchange) putBucketVersioning() error {
 	if request.MfaDelete != "" && request.MfaDelete != "Disabled" {
 		return newNotImplemented("MFA delete")
 	}
-	for state, name := range versioningNames {
-		if name == request.Status {
-			return e.objects.SetVersioning(e.ctx, e.bucket, state)
-		}
+	state, err := parseName(versioningNames, request.Status, "MalformedXML", "the Status Enabled or Suspended")
+	if err != nil {
+		return err
 	}
-	return newBadRequest("MalformedXML", "Status is %.80q; expected Enabled or Suspended", request.Status)
+	return e.objects.SetVersioning(e.ctx, e.bucket, state)
 }
 
 func (e *exchange) getRequestedVersion() (*metadatapb.Object, error) {
@@ -154,9 +153,14 @@ func (s *copySource) convertError(err error) error {
 
 // deleteVersion lets a user with a write grant delete only in ways that versioning can undo.
 // That excludes the null version of an unversioned bucket, because the cached map may be stale.
-func (e *exchange) deleteVersion(request *metadatapb.DeleteObject) (*metadatapb.Object, error) {
+func (e *exchange) deleteVersion(request *metadatapb.DeleteObject) (_ *metadatapb.Object, err error) {
 	if request.VersionId != "" && !cluster.IsBucketManager(e.user, e.bucket) {
 		return nil, auth.Errorf(http.StatusForbidden, "AccessDenied", "only the owner of bucket %q and administrators can delete by version ID", e.bucket.Name)
+	}
+	if request.VersionId != "" {
+		if request.LockOverride, err = e.buildLockOverride(request.Key, request.VersionId); err != nil {
+			return nil, err
+		}
 	}
 	return e.objects.DeleteVersion(e.ctx, e.bucket, request)
 }

@@ -216,7 +216,7 @@ func testLifecycle(t *testing.T, f *fixture) {
 	_, err := f.east.PutBucketLifecycleConfiguration(f.ctx, &awss3.PutBucketLifecycleConfigurationInput{Bucket: f.bucket, LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: rules}})
 	require.NoError(t, err)
 	for rule, status := range map[string]int{
-		"<Filter/><Expiration><Days>1</Days></Expiration>":                             501,
+		"<Filter/><Expiration><Date>2030-01-01T00:00:00Z</Date></Expiration>":          501,
 		"<Filter/><Transition/>" + expireAfterOneDay:                                   501,
 		"<Filter><Tag><Key>a</Key><Value>b</Value></Tag></Filter>" + expireAfterOneDay: 501,
 		"<Filter><Prefix>a</Prefix><Prefix/></Filter>" + expireAfterOneDay:             400,

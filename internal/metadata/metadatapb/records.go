@@ -10,7 +10,9 @@ import (
 
 // NewBucketRef returns the reference to bucket's current generation.
 func NewBucketRef(bucket *clusterpb.Bucket) *BucketRef {
-	return &BucketRef{Id: bucket.Id, Generation: bucket.Generation, Versioning: bucket.Versioning}
+	return &BucketRef{
+		Id: bucket.Id, Generation: bucket.Generation, Versioning: bucket.Versioning, ObjectLock: bucket.ObjectLock,
+	}
 }
 
 // FormatETag returns the object's S3 ETag without quotes.

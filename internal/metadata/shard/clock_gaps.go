@@ -13,7 +13,8 @@ import (
 const (
 	// MinClockGap is the shortest recorded interval, and so bounds how early a date outside the gaps can be.
 	MinClockGap = 10 * time.Minute
-	// Above maxClockGapCount the two oldest gaps merge, which can only delay an expiry.
+	// Above maxClockGapCount the two oldest gaps merge, which can only delay an expiry. The result has the indexes
+	// of the later one, so that no retention grows by the time between the two.
 	maxClockGapCount = 16
 )
 
@@ -21,7 +22,11 @@ func (m *Machine) recordClockGap(unixMs int64) {
 	if !m.HasVersion(format.Version3) || unixMs-m.header.ClockUnixMs < MinClockGap.Milliseconds() {
 		return
 	}
-	m.header.ClockGaps = append(m.header.ClockGaps, &metadatapb.ClockGap{StartUnixMs: m.header.ClockUnixMs, EndUnixMs: unixMs})
+	gap := &metadatapb.ClockGap{StartUnixMs: m.header.ClockUnixMs, EndUnixMs: unixMs}
+	if m.HasVersion(format.Version4) {
+		gap.StartIndex, gap.EndIndex = m.header.ClockIndex, m.index
+	}
+	m.header.ClockGaps = append(m.header.ClockGaps, gap)
 	if gaps := m.header.ClockGaps; len(gaps) > maxClockGapCount {
 		gaps[1].StartUnixMs, gaps[1].EndUnixMs = min(gaps[0].StartUnixMs, gaps[1].StartUnixMs), max(gaps[0].EndUnixMs, gaps[1].EndUnixMs)
 		m.header.ClockGaps = gaps[1:]

@@ -48,6 +48,8 @@ func makeFingerprintKey(mutation *metadatapb.Mutation) []byte {
 		content = []byte(operation.DeleteObject.VersionId)
 	case *metadatapb.Mutation_SetTags:
 		content, _ = operation.SetTags.MarshalVT() // It never fails.
+	case *metadatapb.Mutation_SetLock:
+		content, _ = (&metadatapb.SetLock{VersionId: operation.SetLock.VersionId, Lock: operation.SetLock.Lock}).MarshalVT()
 	default:
 		return nil
 	}
@@ -116,6 +118,8 @@ func (m *Machine) changesContent(mutation *metadatapb.Mutation) bool {
 		request := operation.DeleteObject
 		current := m.findVersion(bucketID, request.Key, request.VersionId)
 		return current != nil && (request.VersionId != "" || !current.DeleteMarker) && m.checkCondition(request.Condition, current) == nil
+	case *metadatapb.Mutation_SetLock:
+		return m.changesLock(bucketID, operation.SetLock)
 	default:
 		request := mutation.GetSetTags()
 		current := m.findVersion(bucketID, request.Key, request.VersionId)

@@ -13,6 +13,7 @@
 //   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
 //   - No attempt executes after another of its invocation has been decided. See attempts.go.
 //   - A superseded version stays linked while a pin that matches its key can read it.
+//   - No locked version is removed. See locks.go.
 //   - A blob stays linked while a backup may list it. See backups.go.
 //   - The work of one command is bounded, whatever the shard stores.
 //

@@ -19,7 +19,9 @@ func newCommand(t testing.TB, firstSequence uint64, mutations ...*metadatapb.Mut
 	command := &metadatapb.Command{Version: FormatVersion, Writer: testWriter, Progress: &metadatapb.Progress{Revision: mark, Mark: mark}}
 	for position, mutation := range mutations {
 		mutation.Writer, mutation.Sequence = testWriter, firstSequence+uint64(position)
-		mutation.Bucket = &metadatapb.BucketRef{Id: testBucketID, Generation: 1}
+		if mutation.Bucket == nil {
+			mutation.Bucket = &metadatapb.BucketRef{Id: testBucketID, Generation: 1}
+		}
 		command.Mutations = append(command.Mutations, encodeMessage(t, mutation))
 		command.Progress.OpenDistances = append(command.Progress.OpenDistances, uint64(position+1))
 	}

@@ -120,6 +120,10 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 		return m.releaseOldReservations(operation.ReleaseOldReservations)
 	case *metadatapb.Mutation_SetTags:
 		return m.setTags(bucketID, operation.SetTags)
+	case *metadatapb.Mutation_SetLock:
+		return m.setLock(bucketID, operation.SetLock)
+	case *metadatapb.Mutation_SetLifecycleCursor:
+		m.setLifecycleCursor(mutation.Bucket, operation.SetLifecycleCursor)
 	case *metadatapb.Mutation_FenceBucket:
 		return m.fenceBucket(operation.FenceBucket)
 	case *metadatapb.Mutation_DeletePrefix:

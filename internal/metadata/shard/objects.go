@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -86,15 +87,21 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 // replaceObject makes object the current version. key is its key in tableObject, and current is that row or nil.
 func (m *Machine) replaceObject(reference *metadatapb.BucketRef, key []byte, current, object *metadatapb.Object) {
 	bucket := m.getBucket(reference.Id, true)
+	if object.ModifiedUnixMs < m.header.ClockUnixMs && m.HasVersion(format.Version4) {
+		object.ClockUnixMs = m.header.ClockUnixMs
+	}
 	if object.FirstIndex = 0; isVersioned(reference, bucket) {
-		object.VersionId = reference.DeriveVersionID(object.Blob.Id)
+		if object.Lock == nil { // A staged write has its lock already.
+			object.Lock = m.deriveLock(reference, object)
+		}
+		object.VersionId = m.chooseVersionID(reference, object.Key, object.Blob.Id)
 		m.pushVersion(bucket, current, object)
 		return
 	}
 	if current != nil {
 		m.supersedeVersion(bucket, current)
 	}
-	object.Index = m.index
+	object.Index, object.Lock = m.index, nil
 	m.putRow(key, object)
 	m.linkCopies(object.Blob.Copies, key)
 	bucket.ObjectCount++
@@ -108,6 +115,9 @@ func (m *Machine) deleteObject(mutation *metadatapb.Mutation, request *metadatap
 	}
 	key := makeKey(tableObject, bucket.Id, request.Key)
 	current := getRow[metadatapb.Object](&m.rowReader, key)
+	if request.Expiry != nil && !isStillCurrent(current, request.Expiry) {
+		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
+	}
 	rejection := m.checkCondition(request.Condition, current)
 	if rejection != nil && current == nil && m.findInHistory(bucket.Id, request.Key, currentMarkerID) != nil {
 		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
@@ -151,7 +161,7 @@ func (m *Machine) setTags(bucketID uint64, request *metadatapb.SetTags) *metadat
 }
 
 // deletePrefix runs one bounded step, in a bucket without versions. Objects sort before uploads, so one cursor serves both tables.
-// The step ends before a key with a pending write, which a later step deletes.
+// The step ends before a key with a pending write, which a later step deletes. It skips locked objects.
 func (m *Machine) deletePrefix(bucketID uint64, request *metadatapb.DeletePrefix) *metadatapb.Outcome {
 	unlinkCount := 0
 	deleteRecord := func(key, value []byte) bool {
@@ -160,8 +170,10 @@ func (m *Machine) deletePrefix(bucketID uint64, request *metadatapb.DeletePrefix
 		}
 		unlinkCount++
 		if key[0] == tableObject {
-			m.supersedeVersion(m.getBucket(bucketID, true), decodeRow[metadatapb.Object](&m.rowReader, key, value))
-			m.deleteRow(key)
+			if object := decodeRow[metadatapb.Object](&m.rowReader, key, value); m.checkRemoval(object, nil) == nil {
+				m.supersedeVersion(m.getBucket(bucketID, true), object)
+				m.deleteRow(key)
+			}
 		} else {
 			objectKey, uploadID := parseUploadKey(key)
 			unlinkCount += m.removeUpload(bucketID, objectKey, uploadID)

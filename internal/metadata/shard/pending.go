@@ -81,6 +81,8 @@ func getChangedKey(mutation *metadatapb.Mutation) (key objectKey, found bool) {
 		key.key = operation.DeleteObject.Key
 	case *metadatapb.Mutation_SetTags:
 		key.key = operation.SetTags.Key
+	case *metadatapb.Mutation_SetLock:
+		key.key = operation.SetLock.Key
 	case *metadatapb.Mutation_CompleteUpload:
 		key.key = operation.CompleteUpload.Object.Key
 	case *metadatapb.Mutation_CommitResult:
@@ -189,6 +191,7 @@ func (t *pendingTable) listViews() []*Pending {
 				write.view.Object = &metadatapb.Object{
 					Key: write.key.key, Blob: staged.Blob, Md5: staged.Md5, PartCount: staged.PartCount, PartRuns: staged.PartRuns, Attributes: staged.Attributes,
 					ModifiedUnixMs: staged.ModifiedUnixMs, Index: write.Index, VersionId: write.Mutation.Bucket.DeriveVersionID(staged.Blob.Id),
+					Lock: staged.Lock,
 				}
 			}
 		}

@@ -54,6 +54,8 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 		return append(spans, makeObjectSpan(bucketID, operation.DeleteObject.GetKey()))
 	case *metadatapb.Mutation_SetTags:
 		return append(spans, makeObjectSpan(bucketID, operation.SetTags.GetKey()))
+	case *metadatapb.Mutation_SetLock:
+		return append(spans, makeObjectSpan(bucketID, operation.SetLock.GetKey()))
 	case *metadatapb.Mutation_CompleteUpload:
 		return append(spans, makeObjectSpan(bucketID, operation.CompleteUpload.GetObject().GetKey()))
 	case *metadatapb.Mutation_CommitResult:
@@ -69,7 +71,7 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 	case *metadatapb.Mutation_PutJob:
 		return append(spans, makeJobSpan(operation.PutJob.GetId()))
 	case *metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_AbortUpload,
-		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_SetClock,
+		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_SetClock, *metadatapb.Mutation_SetLifecycleCursor,
 		*metadatapb.Mutation_AddPinKeys, *metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
 		return spans
 	default:

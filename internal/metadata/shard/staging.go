@@ -44,6 +44,10 @@ func (m *Machine) addPending(mutation *metadatapb.Mutation, isHeld bool) *metada
 	if !isHeld {
 		stored.Index = m.index
 	}
+	if object := mutation.GetPutObject().GetObject(); isStaged(mutation) {
+		// A lookup may return the record before it executes.
+		object.Lock = m.deriveLock(mutation.Bucket, object)
+	}
 	m.pending.insertWrite(stored)
 	if !isStaged(mutation) {
 		m.setSequenceState(mutation, sequenceDeferred)

@@ -108,7 +108,9 @@ func newVersionOutcome(version *metadatapb.Object) *metadatapb.Outcome {
 
 func (m *Machine) setClock(unixMs int64) {
 	m.recordClockGap(unixMs)
-	m.header.ClockUnixMs = unixMs
+	if m.header.ClockUnixMs = unixMs; m.HasVersion(format.Version4) {
+		m.header.ClockIndex = m.index
+	}
 	m.putRow([]byte{tableHeader}, m.header)
 }
 
@@ -118,13 +120,25 @@ func (m *Machine) getTime() int64 { return max(m.unixMs, m.header.ClockUnixMs, 1
 func (m *Machine) pushDeleteMarker(bucket *metadatapb.BucketState, current *metadatapb.Object, mutation *metadatapb.Mutation) *metadatapb.Outcome {
 	marker := &metadatapb.Object{
 		Key: mutation.GetDeleteObject().Key, DeleteMarker: true, ModifiedUnixMs: m.getTime(), InvocationId: mutation.Attempt.GetInvocationId(),
-		VersionId: mutation.Bucket.DeriveVersionID(&blobpb.WriteID{Shard: m.shard, Writer: mutation.Writer, Sequence: mutation.Sequence}),
 	}
+	id := &blobpb.WriteID{Shard: m.shard, Writer: mutation.Writer, Sequence: mutation.Sequence}
+	marker.VersionId = m.chooseVersionID(mutation.Bucket, marker.Key, id)
 	m.pushVersion(bucket, current, marker)
 	return newVersionOutcome(marker)
 }
 
-// pushVersion makes version current. current is the key's row in tableObject, or nil. A null version replaces the previous null version.
+// chooseVersionID returns "" for a write that replaces the null version. If that is locked, the write has missed the
+// enabling of Object Lock, and gets an ID as if it had not.
+func (m *Machine) chooseVersionID(bucket *metadatapb.BucketRef, key string, id *blobpb.WriteID) string {
+	versionID := bucket.DeriveVersionID(id)
+	if versionID == "" && m.checkRemoval(m.findVersion(bucket.GetId(), key, metadatapb.NullVersionID), nil) != nil {
+		return (&metadatapb.BucketRef{Versioning: clusterpb.Versioning_VERSIONING_ENABLED}).DeriveVersionID(id)
+	}
+	return versionID
+}
+
+// pushVersion makes version current, whose ID is from chooseVersionID. current is the key's row in tableObject, or nil.
+// A null version replaces the previous null version.
 func (m *Machine) pushVersion(bucket *metadatapb.BucketState, current, version *metadatapb.Object) {
 	if current == nil {
 		current = m.findInHistory(bucket.Id, version.Key, currentMarkerID)
@@ -155,6 +169,9 @@ func (m *Machine) deleteVersion(bucket *metadatapb.BucketState, request *metadat
 	}
 	if request.Expiry != nil && !m.isStillExpired(bucket.Id, version, request.Expiry) {
 		return newOutcome(metadatapb.Code_CODE_PRECONDITION_FAILED)
+	}
+	if rejection := m.checkRemoval(version, request.LockOverride); rejection != nil {
+		return rejection
 	}
 	if m.destroyVersion(bucket, version); version.IsCurrent() {
 		// The ordinal skips the tombstones of newer versions, so deleting a key's versions in turn takes linear time.
@@ -238,6 +255,7 @@ func (m *Machine) detachVersion(bucket *metadatapb.BucketState, version *metadat
 }
 
 // destroyVersion removes version from its key, and unlinks its blob or transfers it to the pins that list it.
+// It requires that checkRemoval has accepted version.
 func (m *Machine) destroyVersion(bucket *metadatapb.BucketState, version *metadatapb.Object) {
 	m.detachVersion(bucket, version)
 	if version.Ordinal != 0 {
@@ -251,4 +269,14 @@ func (m *Machine) destroyVersion(bucket *metadatapb.BucketState, version *metada
 	} else {
 		m.unlinkVersion(bucket.Id, version)
 	}
+}
+
+// isStillCurrent reports whether current, which may be nil, is the version that a lifecycle rule has seen.
+func isStillCurrent(current *metadatapb.Object, expiry *metadatapb.Expiry) bool {
+	return current != nil && current.Index == expiry.Index && current.ModifiedUnixMs == expiry.ModifiedUnixMs
+}
+
+func (m *Machine) setLifecycleCursor(reference *metadatapb.BucketRef, key string) {
+	bucket := m.getBucket(reference.GetId(), true)
+	bucket.LifecycleCursor, bucket.LifecycleGeneration = key, reference.GetGeneration()
 }
