@@ -10,6 +10,8 @@ import (
 const (
 	// DefaultMinCPUPercent is the default share of a host's cores that deferrable work gets however busy they are.
 	DefaultMinCPUPercent = 25
+	// reconciliationShare is the part of the minimum share that reconciliations get in addition to it.
+	reconciliationShare = 0.2
 	// targetUtilization is the load up to which deferrable work fills a host. Beyond it, users' requests queue for a core.
 	targetUtilization = 0.75
 	// costsPerCoreSecond converts cores to a rate of cost.
@@ -77,8 +79,8 @@ func (b *Budget) RecordPeerSpareRate(peerID uint32, spareRate int32) {
 	b.reports[peerID] = peerReport{spareRate, time.Now().Add(reportLifetime)}
 }
 
-// computeRate returns the cost per second for a replica that has recently admitted usageRate.
-func (b *Budget) computeRate(now time.Time, usageRate float64) float64 {
+// computeRate returns the cost per second for a gate that has recently admitted usageRate, and is guaranteed floorFactor times the minimum share.
+func (b *Budget) computeRate(now time.Time, usageRate, floorFactor float64) float64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	spareRate := b.computeSpareRate()
@@ -89,5 +91,5 @@ func (b *Budget) computeRate(now time.Time, usageRate float64) float64 {
 			spareRate = min(spareRate, report.spareRate)
 		}
 	}
-	return max(usageRate+float64(spareRate), b.minShare*cmp.Or(b.coreCount, 1)*costsPerCoreSecond/float64(b.replicaCount))
+	return max(usageRate+float64(spareRate), floorFactor*b.minShare*cmp.Or(b.coreCount, 1)*costsPerCoreSecond/float64(b.replicaCount))
 }

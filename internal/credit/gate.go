@@ -27,6 +27,8 @@ var waitMicroseconds = counter.Get("credit_wait_us")
 // Gate admits the work of one replica. It is safe for concurrent use.
 type Gate struct {
 	budget *Budget
+	// floorFactor scales the budget's minimum share.
+	floorFactor float64
 
 	mutex sync.Mutex
 	// The rates are in cost per second. They and the balances are as of updateTime.
@@ -55,14 +57,20 @@ type waiter struct {
 }
 
 // NewGate returns the gate of one of the budget's replicas.
-func (b *Budget) NewGate() *Gate { return &Gate{budget: b, updateTime: time.Now()} }
+func (b *Budget) NewGate() *Gate { return &Gate{budget: b, floorFactor: 1, updateTime: time.Now()} }
+
+// NewReconciliationGate returns a replica's gate for the scans that all storage nodes make after a restart. Those would
+// fill the queue of repairs and garbage collection in the other gate, and take its whole minimum share from busy users.
+func (b *Budget) NewReconciliationGate() *Gate {
+	return &Gate{budget: b, floorFactor: reconciliationShare, updateTime: time.Now()}
+}
 
 // advanceTime adds the credit of the elapsed time. The caller holds mutex.
 func (g *Gate) advanceTime() (now time.Time) {
 	now = time.Now()
 	elapsed := now.Sub(g.updateTime).Seconds()
 	g.usageRate *= math.Exp(-elapsed / usageWindow.Seconds())
-	g.rate, g.updateTime = g.budget.computeRate(now, g.usageRate), now
+	g.rate, g.updateTime = g.budget.computeRate(now, g.usageRate, g.floorFactor), now
 	for index := range g.levels {
 		g.levels[index].balance = min(g.levels[index].balance+g.rate*elapsed, maxBurstCost)
 	}
@@ -106,13 +114,22 @@ func (g *Gate) Release(work Work) {
 	}
 }
 
+// AddCost corrects the estimate with which work was admitted. A negative cost is a refund.
+func (g *Gate) AddCost(class Class, cost int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := g.advanceTime()
+	g.chargeCost(class, float64(cost))
+	g.admitWaiters(now)
+}
+
 func (g *Gate) hasCredit(class Class) bool {
 	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < maxInFlightCost)
 }
 
 // chargeCost limits a debt to what the rate repays within MaxWait.
 func (g *Gate) chargeCost(class Class, cost float64) {
-	g.usageRate, g.inFlightCost = g.usageRate+cost/usageWindow.Seconds(), g.inFlightCost+cost
+	g.usageRate = max(g.usageRate+cost/usageWindow.Seconds(), 0)
 	for ; class < classCount; class++ {
 		g.levels[class].balance = max(g.levels[class].balance-cost, -g.rate*MaxWait.Seconds())
 	}
@@ -131,7 +148,7 @@ func (g *Gate) admitWaiters(now time.Time) {
 				continue
 			}
 			g.chargeCost(class, w.work.getTotalCost())
-			l.admissionTime = now
+			l.admissionTime, g.inFlightCost = now, g.inFlightCost+w.work.getTotalCost()
 			w.outcome <- nil
 		}
 		if hasWaiters = hasWaiters || len(l.queue) > 0; len(l.queue) > 0 && l.balance < 0 {

@@ -5,7 +5,13 @@
 // credit slows the source of the work, and no queue grows. See journal/admission.md.
 package credit
 
-import "context"
+import (
+	"context"
+	"time"
+)
+
+// CostDuration is the CPU time on each replica that is one unit of cost.
+const CostDuration = time.Second / costsPerCoreSecond
 
 // Class orders work. It is part of the wire format.
 type Class uint32
@@ -21,7 +27,7 @@ const (
 	classCount
 )
 
-// Work describes a request. The unit of cost is 20 µs of CPU on each replica.
+// Work describes a request. The unit of cost is CostDuration.
 type Work struct {
 	Class Class
 	Cost  uint32

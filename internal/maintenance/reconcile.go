@@ -23,10 +23,12 @@ const (
 	// routineRateDivisor slows a repeated reconciliation until it finds damage. After a
 	// restart of the whole cluster all nodes repeat theirs at about the same times.
 	routineRateDivisor = 20
-	// A store of up to smallStoreBytes is scrubbed at promptScrubRate after a start.
-	smallStoreBytes = 8 << 30
-	promptScrubRate = 512 << 20
-	minScrubRate    = 1 << 20
+	// A store of up to smallStoreBytes is scrubbed promptly after a start: for promptScrubShare
+	// of the time, so that the scrub slows down with a busy disk or core, and at most at maxPromptScrubRate.
+	smallStoreBytes    = 8 << 30
+	promptScrubShare   = 0.05
+	maxPromptScrubRate = 512 << 20
+	minScrubRate       = 1 << 20
 	// A pass of the scrub saves its position once in cursorSaveInterval, and at least minCursorSaveCount times.
 	cursorSaveInterval = time.Minute
 	minCursorSaveCount = 16
@@ -75,7 +77,7 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 		unreferenced[makeCopyKey(stored.ID)] = stored.ID
 		return nil
 	})
-	err = scanCopies(ctx, w.objects, shardID, w.self, func(page []*metadatapb.BlobRecord) error {
+	err = w.objects.Metadata.ScanOwnCopies(ctx, shardID, object.RequestTimeout, func(page []*metadatapb.BlobRecord) error {
 		for _, record := range page {
 			delete(unreferenced, makeCopyKey(record.Copy.Id))
 			if !blob.IsDamage(w.store.CheckCopy(ctx, record.Copy.Id, false)) {
@@ -117,6 +119,28 @@ func (w *storageWorker) isUnreferenced(ctx context.Context, missing *blobpb.Copy
 
 var scrubPassCount = counter.Get("scrub_passes")
 
+// scrubSpeed measures the reads of one pass.
+type scrubSpeed struct {
+	isPrompt     bool
+	readBytes    int64
+	readDuration time.Duration
+}
+
+func (s *scrubSpeed) recordRead(size int64, duration time.Duration) {
+	s.readBytes, s.readDuration = s.readBytes+size, s.readDuration+duration
+}
+
+// computeMinRate returns the bytes per second of a pass whose deadline needs fewer.
+func (s *scrubSpeed) computeMinRate() float64 {
+	switch {
+	case !s.isPrompt:
+		return minScrubRate
+	case s.readDuration == 0:
+		return maxPromptScrubRate
+	}
+	return min(max(promptScrubShare*float64(s.readBytes)/s.readDuration.Seconds(), minScrubRate), maxPromptScrubRate)
+}
+
 // scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs. A pass starts twice in
 // ScrubInterval and lasts until the next, so a copy is verified within the interval wherever it lies in either pass.
 func (w *storageWorker) scrubIfDue(ctx context.Context, shardCount uint32) error {
@@ -125,11 +149,8 @@ func (w *storageWorker) scrubIfDue(ctx context.Context, shardCount uint32) error
 		return nil
 	}
 	countBytes := func() uint64 { return w.store.GetStoredBytes() + w.store.GetUsage().CopyCount*minCopyCost }
-	minRate, passBytes := float64(minScrubRate), uint64(0)
-	if w.scrubStartTime.IsZero() && countBytes() <= smallStoreBytes {
-		minRate = promptScrubRate
-	}
-	getRate := func() float64 { return max(minRate, float64(passBytes)/getPassDuration().Seconds()) }
+	speed, passBytes := scrubSpeed{isPrompt: w.scrubStartTime.IsZero() && countBytes() <= smallStoreBytes}, uint64(0)
+	getRate := func() float64 { return max(speed.computeMinRate(), float64(passBytes)/getPassDuration().Seconds()) }
 	w.scrubStartTime = time.Now()
 	defer scrubPassCount.Add(1)
 	var reads pacer
@@ -151,9 +172,11 @@ func (w *storageWorker) scrubIfDue(ctx context.Context, shardCount uint32) error
 			if err := reads.waitAtVariableRate(ctx, max(stored.Size, minCopyCost), getRate); err != nil {
 				return err
 			}
+			readStart := time.Now()
 			if err := w.store.CheckCopy(ctx, stored.ID, true); !blob.IsDamage(err) {
 				readErr = cmp.Or(readErr, err)
 			}
+			speed.recordRead(max(stored.Size, minCopyCost), time.Since(readStart))
 			if ctx.Err() == nil && time.Since(saveTime) > min(cursorSaveInterval, getPassDuration()/minCursorSaveCount) {
 				w.saveScrubCursor(stored.ID)
 				saveTime = time.Now()

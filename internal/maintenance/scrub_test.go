@@ -60,3 +60,19 @@ func TestScrubVerifiesEachCopyWithinItsInterval(t *testing.T) {
 		})
 	}
 }
+
+// The disk needs 20 s for one read of each copy.
+func TestPromptScrubLeavesTheDiskToUsers(t *testing.T) {
+	const copyCount, readDuration = 2000, 10 * time.Millisecond
+	speed := scrubSpeed{isPrompt: true}
+	synctest.Test(t, func(t *testing.T) {
+		var reads pacer
+		start := time.Now()
+		for range copyCount {
+			require.NoError(t, reads.waitAtVariableRate(t.Context(), 1<<20, speed.computeMinRate))
+			time.Sleep(readDuration)
+			speed.recordRead(1<<20, readDuration)
+		}
+		require.InEpsilon(t, promptScrubShare, float64(copyCount*readDuration)/float64(time.Since(start)), 0.05)
+	})
+}

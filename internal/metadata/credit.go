@@ -1,13 +1,11 @@
 package metadata
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/metadata/shard"
 )
 
 const (
@@ -17,8 +15,6 @@ const (
 	resultBytesPerCredit = 512
 	// stepCost is that of a step of a deletion.
 	stepCost = 1024
-	// scannedRowsPerCredit is the number of rows of a page that cost one credit. Only one replica reads them.
-	scannedRowsPerCredit = 16
 )
 
 // withBatchCost charges by the bytes, which the log, the rows and their compactions follow, and at most 1 for a result.
@@ -38,21 +34,4 @@ func classifyProposal(request *metadatapb.ProposeRequest) credit.Work {
 		return mutation.UnmarshalVTUnsafe(encoded) == nil && mutation.GetCommitBatch() != nil
 	})
 	return work
-}
-
-// classifyQuery lets the first page of a scan pass, because it is usually the only one.
-func classifyQuery(query *metadatapb.Query) credit.Work {
-	if len(query.Cursor) == 0 {
-		return credit.Work{}
-	}
-	pageCost := min(cmp.Or(query.Limit, shard.MaxPageRowCount), shard.MaxPageRowCount) / scannedRowsPerCredit
-	switch query.Operation.(type) {
-	case *metadatapb.Query_ScanPin, *metadatapb.Query_MatchSelectors:
-		return credit.Work{Class: credit.Input, Cost: pageCost}
-	case *metadatapb.Query_ScanResults:
-		return credit.Work{Class: credit.Job, Cost: pageCost}
-	case *metadatapb.Query_ScanCopies, *metadatapb.Query_ScanGarbage, *metadatapb.Query_ScanTable:
-		return credit.Work{Class: credit.Maintenance, Cost: pageCost}
-	}
-	return credit.Work{}
 }

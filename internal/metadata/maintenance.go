@@ -34,6 +34,23 @@ func (c *Client) ScanCopies(ctx context.Context, shardID uint32, node rpc.NodeID
 	return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetBlobs, visit)
 }
 
+// ScanOwnCopies is ScanCopies for a reconciliation, which all storage nodes may start at once. It fails
+// if the shard does not answer for pageTimeout, and waits without a limit while the shard has no credit for it.
+func (c *Client) ScanOwnCopies(ctx context.Context, shardID uint32, pageTimeout time.Duration, visit func(page []*metadatapb.BlobRecord) error) error {
+	operation := &metadatapb.Query_ScanCopies{ScanCopies: uint32(c.transport.Self().ID)}
+	p := newPager(shardID, &metadatapb.Query{IsReconciliation: true, Operation: operation})
+	return visitPages(ctx, visit, func(ctx context.Context) ([]*metadatapb.BlobRecord, bool, error) {
+		for {
+			pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
+			answer, err := c.fetchPage(pageCtx, p, 0)
+			cancel()
+			if rpc.GetCode(err) != rpc.Overloaded || ctx.Err() != nil {
+				return answer.GetBlobs(), !p.exhausted, err
+			}
+		}
+	})
+}
+
 // ListCopies returns one page of ScanCopies, of at most limit records besides staged ones. An empty page is the end.
 func (c *Client) ListCopies(ctx context.Context, shardID uint32, node rpc.NodeID, after *blobpb.WriteID, limit int) ([]*metadatapb.BlobRecord, error) {
 	answer, err := c.runQuery(ctx, scanMethod, newCopiesQuery(shardID, node, after, limit))

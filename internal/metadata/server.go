@@ -70,8 +70,9 @@ type replica struct {
 	group    *consensus.Group
 	machine  *replicaMachine
 	resolver *resolver
-	gate     *credit.Gate
 	cancel   context.CancelFunc
+
+	gate, reconciliationGate *credit.Gate
 }
 
 // NewServer starts the assigned replicas and follows the map. It does not wait for peers. records is the node's one client.
@@ -159,7 +160,8 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 		return fmt.Errorf("start shard %d: %w", shardID, err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	local := &replica{group: group, machine: machine, gate: s.host.GetBudget().NewGate(), cancel: cancel}
+	local := &replica{group: group, machine: machine, cancel: cancel}
+	local.gate, local.reconciliationGate = s.host.GetBudget().NewGate(), s.host.GetBudget().NewReconciliationGate()
 	local.resolver = newResolver(s, shardID, local)
 	s.replicas[shardID].Store(local)
 	s.goroutines.Go(func() { local.resolver.run(ctx) })
@@ -244,11 +246,11 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 	if err != nil {
 		return nil, err
 	}
-	gate, work := local.gate, classifyQuery(query)
-	if err := gate.Acquire(ctx, work); err != nil {
+	held, err := local.acquireCredit(ctx, query)
+	if err != nil {
 		return nil, err
 	}
-	defer gate.Release(work)
+	defer held.releaseWork()
 	var answer *metadatapb.Answer
 	var published shard.Published
 	var blockers []*shard.Pending
@@ -261,6 +263,7 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 			horizon = published.AppliedIndex
 		}
 		if answer, err = shard.RunQuery(database, query); err == nil {
+			held.recordRun(query, answer)
 			blockers, err = shard.FindBlockers(database, query, answer, published.Pending, horizon, local.machine.isConfirmed)
 		}
 		if decisive = shard.FindDecisiveWrite(query, blockers); decisive != nil {

@@ -209,6 +209,8 @@ type Query struct {
 	// For scans: Answer.cursor of the previous page, and the largest row count of this one.
 	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	// scan_copies only: a storage node compares its store with the shard. It repeats a refused page without a limit.
+	IsReconciliation bool `protobuf:"varint,580,opt,name=is_reconciliation,json=isReconciliation,proto3" json:"is_reconciliation,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Query_GetObjects
@@ -293,6 +295,13 @@ func (x *Query) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *Query) GetIsReconciliation() bool {
+	if x != nil {
+		return x.IsReconciliation
+	}
+	return false
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -1840,13 +1849,14 @@ var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a+internal/metadata/metadatapb/recovery.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xd0\n" +
+	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a+internal/metadata/metadatapb/recovery.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xfe\n" +
 	"\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rminimum_index\x18\x02 \x01(\x04R\fminimumIndex\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\x12;\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
+	"\x11is_reconciliation\x18\xc4\x04 \x01(\bR\x10isReconciliation\x12;\n" +
 	"\vget_objects\x18\x05 \x01(\v2\x18.mobula.metadata.KeyListH\x00R\n" +
 	"getObjects\x12A\n" +
 	"\flist_objects\x18\x06 \x01(\v2\x1c.mobula.metadata.ListObjectsH\x00R\vlistObjects\x12;\n" +
