@@ -18,14 +18,18 @@ const (
 	lookupRowDuration = 16 * time.Microsecond
 )
 
-// maxEstimatedCost bounds the cost with which a page is admitted. It lets six pages run at once.
-const maxEstimatedCost = shard.MaxPageRowCount * scannedRowDuration / credit.CostDuration
+const (
+	scannedRowsPerCredit = int(credit.CostDuration / scannedRowDuration)
+	// maxEstimatedCost bounds the cost with which a page is admitted. It lets six pages run at once.
+	maxEstimatedCost = shard.MaxPageRowCount / scannedRowsPerCredit
+)
 
 // classifyQuery returns the work with which query is admitted. Maintenance takes credit from its first page.
 // A scan that a user or a job waits for does so from its second, because the first is usually the only one.
+// A pass of the lifecycle rules pays for its pages with SetLifecycleCursor.
 func classifyQuery(query *metadatapb.Query) credit.Work {
 	isFirstPage := len(query.Cursor) == 0
-	work := credit.Work{Cost: uint32(min(computeQueryCost(query, getMaxRowCount(query)), int(maxEstimatedCost)))}
+	work := credit.Work{Cost: uint32(min(computeQueryCost(query, getMaxRowCount(query)), maxEstimatedCost))}
 	switch operation := query.Operation.(type) {
 	case *metadatapb.Query_ScanPin, *metadatapb.Query_MatchSelectors, *metadatapb.Query_SumPublications:
 		work.Class = credit.Input
@@ -40,10 +44,6 @@ func classifyQuery(query *metadatapb.Query) credit.Work {
 		return credit.Work{Class: credit.Maintenance, Cost: work.Cost, IsRefusable: query.IsReconciliation}
 	case *metadatapb.Query_ScanGarbage:
 		return classifyPolledScan(work.Cost, isFirstPage)
-	case *metadatapb.Query_ListVersions:
-		if operation.ListVersions.GetHistoryOnly() {
-			return classifyPolledScan(work.Cost, isFirstPage)
-		}
 	case *metadatapb.Query_ScanTable:
 		// Quotas and the deletion of a bucket read TABLE_BUCKETS.
 		if operation.ScanTable != metadatapb.Table_TABLE_BUCKETS {
@@ -87,7 +87,7 @@ func countReadRows(query *metadatapb.Query, answer *metadatapb.Answer) int {
 		return getMaxRowCount(query)
 	}
 	return len(answer.GetBlobs()) + len(answer.GetCopies()) + len(answer.GetCopyStatuses()) +
-		len(answer.GetObjects()) + len(answer.GetUploads()) + len(answer.GetWriters()) + len(answer.GetPins())
+		len(answer.GetUploads()) + len(answer.GetWriters()) + len(answer.GetPins())
 }
 
 // queryCredit is what one query holds of a gate.

@@ -28,7 +28,6 @@ func TestFirstPageOfMaintenanceTakesCredit(t *testing.T) {
 		"evacuation":     newScanCopiesQuery(false),
 		"orphan sweep":   {Operation: &metadatapb.Query_ClassifyCopies{ClassifyCopies: copies}},
 		"garbage":        newGarbageQuery([]rpc.NodeID{firstNode}),
-		"lifecycle":      newVersionQuery(testBucket, ListOptions{}, 0, true),
 		"audit":          newTableQuery(metadatapb.Table_TABLE_BLOBS),
 		"writers":        newTableQuery(metadatapb.Table_TABLE_WRITERS),
 		"uploads":        newTableQuery(metadatapb.Table_TABLE_UPLOADS),
