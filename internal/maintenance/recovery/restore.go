@@ -170,6 +170,9 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 			"no running gateway has a copy of the cluster map, so keys and grants that were revoked after the "+
 				"backup are listed again, and lifecycle rules are disabled; start a gateway that has kept its data directory")
 	}
+	if isRollback {
+		s.checkLocks(ctx, r, backup)
+	}
 	if slices.Contains(r.groups, cluster.ControlGroup) {
 		plan.Warnings = append(plan.Warnings, topology.SuspensionWarning)
 	}

@@ -475,8 +475,10 @@ type Lock struct {
 	RetainUntilUnixMs int64                   `protobuf:"varint,2,opt,name=retain_until_unix_ms,json=retainUntilUnixMs,proto3" json:"retain_until_unix_ms,omitempty"`
 	LegalHold         LegalHold               `protobuf:"varint,3,opt,name=legal_hold,json=legalHold,proto3,enum=mobula.metadata.LegalHold" json:"legal_hold,omitempty"`
 	// A default retention has its length, and the index of the entry that dated it. See ClockGap.
-	PeriodMs      int64  `protobuf:"varint,4,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
-	PeriodIndex   uint64 `protobuf:"varint,5,opt,name=period_index,json=periodIndex,proto3" json:"period_index,omitempty"`
+	PeriodMs    int64  `protobuf:"varint,4,opt,name=period_ms,json=periodMs,proto3" json:"period_ms,omitempty"`
+	PeriodIndex uint64 `protobuf:"varint,5,opt,name=period_index,json=periodIndex,proto3" json:"period_index,omitempty"`
+	// The index of the last entry that set a retention or a legal hold.
+	ChangeIndex   uint64 `protobuf:"varint,6,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (x *Lock) GetPeriodMs() int64 {
 func (x *Lock) GetPeriodIndex() uint64 {
 	if x != nil {
 		return x.PeriodIndex
+	}
+	return 0
+}
+
+func (x *Lock) GetChangeIndex() uint64 {
+	if x != nil {
+		return x.ChangeIndex
 	}
 	return 0
 }
@@ -1970,14 +1979,15 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\n" +
 	"provenance\x18\x04 \x01(\v2\x1b.mobula.metadata.ProvenanceR\n" +
 	"provenance\x12=\n" +
-	"\x0erequested_lock\x18\xba\x04 \x01(\v2\x15.mobula.metadata.LockR\rrequestedLock\"\xe5\x01\n" +
+	"\x0erequested_lock\x18\xba\x04 \x01(\v2\x15.mobula.metadata.LockR\rrequestedLock\"\x88\x02\n" +
 	"\x04Lock\x121\n" +
 	"\x04mode\x18\x01 \x01(\x0e2\x1d.mobula.cluster.RetentionModeR\x04mode\x12/\n" +
 	"\x14retain_until_unix_ms\x18\x02 \x01(\x03R\x11retainUntilUnixMs\x129\n" +
 	"\n" +
 	"legal_hold\x18\x03 \x01(\x0e2\x1a.mobula.metadata.LegalHoldR\tlegalHold\x12\x1b\n" +
 	"\tperiod_ms\x18\x04 \x01(\x03R\bperiodMs\x12!\n" +
-	"\fperiod_index\x18\x05 \x01(\x04R\vperiodIndex\"\xb3\x05\n" +
+	"\fperiod_index\x18\x05 \x01(\x04R\vperiodIndex\x12!\n" +
+	"\fchange_index\x18\x06 \x01(\x04R\vchangeIndex\"\xb3\x05\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
 	"\x04blob\x18\x02 \x01(\v2\x11.mobula.blob.BlobR\x04blob\x12\x10\n" +

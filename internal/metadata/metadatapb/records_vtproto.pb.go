@@ -54,12 +54,24 @@ func (m *BucketRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		copy(dAtA[i:], m.unknownFields)
 	}
 	if m.ObjectLock != nil {
-		size, err := m.ObjectLock.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
+		if vtmsg, ok := interface{}(m.ObjectLock).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.ObjectLock)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x22
 	}
@@ -425,6 +437,11 @@ func (m *Lock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeIndex))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.PeriodIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeriodIndex))
@@ -1753,7 +1770,13 @@ func (m *BucketRef) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Versioning))
 	}
 	if m.ObjectLock != nil {
-		l = m.ObjectLock.SizeVT()
+		if size, ok := interface{}(m.ObjectLock).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.ObjectLock)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1910,6 +1933,9 @@ func (m *Lock) SizeVT() (n int) {
 	}
 	if m.PeriodIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeriodIndex))
+	}
+	if m.ChangeIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChangeIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2550,8 +2576,16 @@ func (m *BucketRef) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if m.ObjectLock == nil {
 				m.ObjectLock = &clusterpb.ObjectLock{}
 			}
-			if err := m.ObjectLock.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.ObjectLock).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ObjectLock); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -3568,6 +3602,25 @@ func (m *Lock) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeriodIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndex", wireType)
+			}
+			m.ChangeIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7168,8 +7221,16 @@ func (m *BucketRef) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if m.ObjectLock == nil {
 				m.ObjectLock = &clusterpb.ObjectLock{}
 			}
-			if err := m.ObjectLock.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
+			if unmarshal, ok := interface{}(m.ObjectLock).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.ObjectLock); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:
@@ -8208,6 +8269,25 @@ func (m *Lock) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeriodIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeIndex", wireType)
+			}
+			m.ChangeIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -67,15 +67,20 @@ func (m *Machine) computeRetentionEnd(lock *metadatapb.Lock, nowUnixMs int64) in
 func (m *Machine) deriveLock(bucket *metadatapb.BucketRef, version *metadatapb.Object) *metadatapb.Lock {
 	requested, rule := version.Attributes.GetRequestedLock(), bucket.GetObjectLock()
 	const none = clusterpb.RetentionMode_RETENTION_MODE_NONE
-	if requested.GetMode() != none || rule.GetMode() == none {
-		return requested
+	if requested == nil && rule.GetMode() == none {
+		return nil
+	}
+	lock := &metadatapb.Lock{
+		Mode: requested.GetMode(), RetainUntilUnixMs: requested.GetRetainUntilUnixMs(), LegalHold: requested.GetLegalHold(),
+		ChangeIndex: m.index,
+	}
+	if lock.Mode != none || rule.GetMode() == none {
+		return lock
 	}
 	start := time.UnixMilli(max(version.ModifiedUnixMs, m.header.ClockUnixMs)).UTC()
-	endUnixMs := start.AddDate(int(rule.Years), 0, int(rule.Days)).UnixMilli()
-	return &metadatapb.Lock{
-		Mode: rule.Mode, RetainUntilUnixMs: endUnixMs, LegalHold: requested.GetLegalHold(),
-		PeriodMs: endUnixMs - start.UnixMilli(), PeriodIndex: m.index,
-	}
+	lock.Mode, lock.RetainUntilUnixMs = rule.Mode, start.AddDate(int(rule.Years), 0, int(rule.Days)).UnixMilli()
+	lock.PeriodMs, lock.PeriodIndex = lock.RetainUntilUnixMs-start.UnixMilli(), m.index
+	return lock
 }
 
 // mergeLock returns the lock that results from change. isWeaker is set unless its retention includes that of previous.
@@ -102,7 +107,9 @@ func (m *Machine) setLock(bucketID uint64, request *metadatapb.SetLock) *metadat
 	if rejection := m.checkRetention(version, request.LockOverride); isWeaker && rejection != nil {
 		return rejection
 	}
-	version.Lock = merged
+	if version.Lock = merged; request.Lock.IsActiveAt(0) {
+		merged.ChangeIndex = m.index
+	}
 	m.putRow(makeVersionKey(bucketID, version), version)
 	// The version may predate versioning. From now on, no write of the bucket takes the unversioned path.
 	bucket := m.getBucket(bucketID, true)

@@ -1,0 +1,63 @@
+package maintenance_test
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+)
+
+func (f *fixture) enableLock(t *testing.T, retention *client.DefaultRetention) {
+	require.NoError(t, f.client.SetVersioning(f.ctx, bucketName, client.VersioningEnabled))
+	require.NoError(t, f.client.EnableObjectLock(f.ctx, bucketName, retention))
+}
+
+func TestRollbackIsRefusedWhileItWouldShortenARetention(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.enableLock(t, &client.DefaultRetention{Mode: client.RetentionCompliance, Days: 1})
+	f.putObject("key", []byte("data"))
+	earlier, later := t.TempDir(), t.TempDir()
+	_, err := f.client.BackUpMetadata(f.ctx, earlier)
+	require.NoError(t, err)
+	extended := client.Retention{Mode: client.RetentionCompliance, Until: time.Now().UTC().AddDate(1, 0, 0).Truncate(time.Second)}
+	require.NoError(t, f.client.SetRetention(f.ctx, bucketName, "key", "", extended, false))
+	plan, err := f.client.RestoreBackup(f.ctx, earlier, api.ChangeRequest{Apply: true, Force: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	require.False(t, plan.Applied)
+	require.Contains(t, strings.Join(plan.Problems, "\n"), `of key "key"`)
+
+	_, err = f.client.BackUpMetadata(f.ctx, later)
+	require.NoError(t, err)
+	f.restoreAllGroups(later)
+	lock, err := f.client.GetVersionLock(f.ctx, bucketName, "key", "")
+	require.NoError(t, err)
+	require.Equal(t, extended, lock.Retention)
+}
+
+func TestRestoreKeepsTheDefaultRetentionThatAGatewayKnows(t *testing.T) {
+	f, backup := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(directory)))
+	})
+	f.WaitReady()
+	expected := &client.DefaultRetention{Mode: client.RetentionCompliance, Years: 2}
+	f.enableLock(t, expected)
+	f.putObject("after", []byte("after"))
+	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
+		require.NoError(t, os.RemoveAll(directory))
+		require.NoError(t, os.Rename(filepath.Join(backup, name), directory))
+	})
+	f.restoreMetadata()
+	_, actual, err := f.client.GetObjectLock(f.ctx, bucketName)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
