@@ -45,6 +45,7 @@ func newRootCommand() *cobra.Command {
 		newUsageCommand(), newDiskUsageCommand(),
 		newRemoveCommand(),
 		newVersioningCommand(),
+		newLockCommand(),
 		newRestoreCommand(),
 		newRunCommand(),
 		newJobCommand(),
