@@ -28,6 +28,7 @@ const (
 	CheckSnapshot        Check = "snapshot"
 	CheckExactlyOnce     Check = "exactly-once"
 	CheckVersions        Check = "versions"
+	CheckLocks           Check = "locks"
 	CheckCoverage        Check = "coverage"
 )
 
@@ -85,6 +86,7 @@ func (h *History) FindViolations(options Options) []Violation {
 	c.checkQueuedJobs()
 	c.checkLargeJobs()
 	c.checkPasses()
+	c.checkLocks()
 	if h.IsVersioned {
 		c.checkVersions()
 	}

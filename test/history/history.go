@@ -171,6 +171,9 @@ type History struct {
 	// IsVersioned means that the bucket keeps every version. Versions then lists them at the end, each key's newest first.
 	IsVersioned bool
 	Versions    []Entry
+	// HasLocks means that a second bucket has Object Lock.
+	HasLocks  bool        `json:",omitempty"`
+	LockRaces []*LockRace `json:",omitempty"`
 	// Passes names the final passes, each of which must read every key.
 	Passes     []string
 	Operations []Operation `json:"-"`

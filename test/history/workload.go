@@ -113,6 +113,9 @@ func (r *Recorder) StartWorkload(ctx context.Context, config WorkloadConfig) *Wo
 		w.startResendingClient(g)
 		if g.number%groupsPerBulkClient == 0 {
 			w.startClient(choosePaced(w, largeWriteInterval, pacedLargeWriteInterval), w.writeLargeObject)
+			if r.history.HasLocks {
+				w.startClient(lockInterval, w.raceLockAndDeletion)
+			}
 			if config.WithImages {
 				w.startClient(jobInterval, w.runImageJob)
 				w.startClient(streamJobInterval, w.runStreamJob)

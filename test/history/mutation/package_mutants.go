@@ -48,6 +48,18 @@ var packageMutants = []Mutant{
 	}},
 	{Name: "no-final-count", Tests: lostResultsTests, Edits: []Edit{{"internal/job/scheduler/end.go", "; storedCount < expectedCount {", "; false {"}}},
 
+	{Name: "no-lock-check", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/versions.go", "request.LockOverride); rejection != nil {", "request.LockOverride); false && rejection != nil {"},
+	}},
+	{Name: "no-null-version-lock", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/versions.go", `if versionID == "" && m.checkRemoval(`, "if false && m.checkRemoval("},
+	}},
+	{Name: "no-retention-gap", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/locks.go", "if gap.StartIndex <=", "if false && gap.StartIndex <="},
+	}},
+	{Name: "no-expiry-condition", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/objects.go", "if request.Expiry != nil &&", "if false &&"},
+	}},
 	{Name: "no-deadline", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/mutation.go", "if m.isLate(mutation) {", "if false {"}}},
 	{Name: "no-refusal-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "if refusal != nil && isRefused(attempt, refusal) {", "if false && refusal != nil {"}}},
 	{Name: "no-version-fence", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "id != 0 && !version.DeleteMarker", "false && !version.DeleteMarker"}}},

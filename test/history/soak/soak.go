@@ -60,7 +60,7 @@ type Config struct {
 	BusyWriterCount, LargeJobInputCount int
 	// IsPaced runs the clients at full rate only around the start and the end of each fault.
 	IsPaced bool
-	// IsVersioned enables versioning in the bucket.
+	// IsVersioned enables versioning in the bucket, and adds one with Object Lock.
 	IsVersioned bool
 	// StartCluster starts the cluster, or grows it to this many storage nodes in each data site. The default starts processes.
 	// The faults of ListEventFaults need a cluster that is an Interceptor.
@@ -131,6 +131,9 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 		if err := r.recorder.EnableVersioning(ctx); err != nil {
 			return nil, err
 		}
+		if err := r.recorder.EnableLocks(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if !r.runLoad() || !r.runStep("settling", r.verifyFinalState) {
 		// A cluster that does not recover may also have lost data.
@@ -138,6 +141,7 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 	}
 	if config.IsVersioned {
 		r.runStep("a listing of the versions", func() error { return r.waitUntil(r.recorder.RecordVersions) })
+		r.runStep("a read of the locks", func() error { return r.waitUntil(r.recorder.RecordLocks) })
 	}
 	r.runStep("a search of the logs", r.findCrashes)
 	return r.recorder.Close(), ctx.Err()
