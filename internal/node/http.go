@@ -144,7 +144,7 @@ func (n *Node) startProfiler() error {
 func (n *Node) serveHTTP(name string, listener net.Listener, drain time.Duration, handler http.Handler) {
 	server := &http.Server{
 		Handler: admission.LimitIdleTime(handler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, ConnContext: invocation.RecordConnection,
-		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn), ConnState: admission.NewConnectionLimiter().RecordState,
 	}
 	n.runListener(name, func() error {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
