@@ -47,8 +47,8 @@ type VersionLock struct {
 	HasLegalHold bool `json:"legal_hold"`
 }
 
-// EnableObjectLock enables Object Lock for good in a versioned bucket, and replaces its default retention, which may be nil.
-// Like all changes of locks, it is for the bucket's owner and administrators.
+// EnableObjectLock enables Object Lock for good in a versioned bucket, and replaces its default retention,
+// which may be nil. Like all changes of locks, it is for the bucket's owner and administrators.
 func (c *Client) EnableObjectLock(ctx context.Context, bucket string, retention *DefaultRetention) error {
 	body := lockConfiguration{ObjectLockEnabled: "Enabled"}
 	if retention != nil {
@@ -89,7 +89,9 @@ func (c *Client) putLock(ctx context.Context, r *request, subresource string, bo
 
 // SetRetention replaces the retention of a version, or of the current one if versionID is empty.
 // Any change but an extension needs bypassGovernance and a version in governance mode.
-func (c *Client) SetRetention(ctx context.Context, bucket, key, versionID string, retention Retention, bypassGovernance bool) error {
+func (c *Client) SetRetention(ctx context.Context, bucket, key, versionID string, retention Retention,
+	bypassGovernance bool,
+) error {
 	r, err := newVersionRequest(http.MethodPut, bucket, key, versionID)
 	if err != nil {
 		return err

@@ -77,8 +77,10 @@ func newLockEnableCommand() *cobra.Command {
 	return command
 }
 
-// newVersionLockCommand returns a command that runs change for one version, or with -r for each current one of a prefix.
-func newVersionLockCommand(name, summary, exampleFlags string, change func(*invocation, objectName, string) error) *cobra.Command {
+// newVersionLockCommand returns a command that runs change for one version, or with -r for those of a prefix.
+func newVersionLockCommand(name, summary, exampleFlags string,
+	change func(*invocation, objectName, string) error,
+) *cobra.Command {
 	command := &cobra.Command{
 		Use: name + " [-r] s3://BUCKET/KEY", Short: summary, ValidArgsFunction: completeURL,
 		Example: "  mobula lock " + name + exampleFlags + " s3://raw/run7/a.fastq.gz",

@@ -31,14 +31,17 @@ func setVersioning(m *Map, request *clusterpb.Bucket) ([]*clusterpb.Row, error) 
 		return nil, rpc.Errorf(rpc.Invalid, "versioning state is %v, expected enabled or suspended", state)
 	}
 	if existing := m.buckets[request.Id]; existing.GetObjectLock() != nil && state != existing.Versioning {
-		return nil, rpc.Errorf(rpc.Conflict, "bucket %q has Object Lock, so its versioning cannot be suspended", existing.Name)
+		return nil, rpc.Errorf(rpc.Conflict,
+			"bucket %q has Object Lock, so its versioning cannot be suspended", existing.Name)
 	}
 	return reconfigureBucket(m, request.Id, func(bucket *clusterpb.Bucket) { bucket.Versioning = state })
 }
 
 // SetObjectLock enables Object Lock or replaces its default retention, and returns the bucket's new generation.
 // The caller fences the earlier ones. It fails with Conflict unless versioning is enabled.
-func (m *Member) SetObjectLock(ctx context.Context, bucketID uint64, lock *clusterpb.ObjectLock) (*clusterpb.Bucket, error) {
+func (m *Member) SetObjectLock(ctx context.Context, bucketID uint64,
+	lock *clusterpb.ObjectLock,
+) (*clusterpb.Bucket, error) {
 	request := &clusterpb.Bucket{Id: bucketID, ObjectLock: lock}
 	row, err := m.propose(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetObjectLock{SetObjectLock: request}})
 	return row.GetBucket(), err
@@ -48,7 +51,8 @@ func setObjectLock(m *Map, request *clusterpb.Bucket) ([]*clusterpb.Row, error) 
 	if request.ObjectLock == nil {
 		return nil, rpc.Errorf(rpc.Invalid, "a bucket's Object Lock cannot be disabled")
 	}
-	if existing := m.buckets[request.Id]; existing != nil && existing.Versioning != clusterpb.Versioning_VERSIONING_ENABLED {
+	existing := m.buckets[request.Id]
+	if existing != nil && existing.Versioning != clusterpb.Versioning_VERSIONING_ENABLED {
 		return nil, rpc.Errorf(rpc.Conflict, "bucket %q needs versioning to be enabled before Object Lock", existing.Name)
 	}
 	return reconfigureBucket(m, request.Id, func(bucket *clusterpb.Bucket) { bucket.ObjectLock = request.ObjectLock })

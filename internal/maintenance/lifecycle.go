@@ -86,7 +86,8 @@ func runExpirations[Item any](ctx context.Context, items []Item, expire func(con
 			ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 			defer cancel()
 			err := expire(ctx, item)
-			if errors.Is(err, metadata.ErrPreconditionFailed) || errors.Is(err, metadata.ErrNoSuchUpload) || errors.Is(err, metadata.ErrLocked) {
+			if errors.Is(err, metadata.ErrPreconditionFailed) || errors.Is(err, metadata.ErrNoSuchUpload) ||
+				errors.Is(err, metadata.ErrLocked) {
 				return nil
 			}
 			return err
@@ -195,7 +196,8 @@ func (p *expiryPlanner) isOld(version *metadatapb.Object) bool {
 }
 
 func (p *expiryPlanner) finishKey() {
-	if p.marker != nil && (p.isOld(p.marker) || slices.ContainsFunc(p.keyRules, (*clusterpb.LifecycleRule).GetExpireDeleteMarkers)) {
+	expiresMarkers := (*clusterpb.LifecycleRule).GetExpireDeleteMarkers
+	if p.marker != nil && (p.isOld(p.marker) || slices.ContainsFunc(p.keyRules, expiresMarkers)) {
 		p.markers = append(p.markers, newExpiration(p.marker, 0))
 	}
 	p.marker, p.finishedKey = nil, p.key

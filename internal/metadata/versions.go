@@ -31,7 +31,9 @@ func (c *Client) SetVersionTags(ctx context.Context, bucket *metadatapb.BucketRe
 }
 
 // SetLock changes a version's retention or legal hold, and returns its VersionId.
-func (c *Client) SetLock(ctx context.Context, bucket *metadatapb.BucketRef, request *metadatapb.SetLock) (*metadatapb.Object, error) {
+func (c *Client) SetLock(ctx context.Context, bucket *metadatapb.BucketRef,
+	request *metadatapb.SetLock,
+) (*metadatapb.Object, error) {
 	operation := &metadatapb.Mutation_SetLock{SetLock: request}
 	return c.changeVersion(ctx, request.Key, &metadatapb.Mutation{Bucket: bucket, Operation: operation})
 }
@@ -87,14 +89,15 @@ func (c *Client) ScanVersions(ctx context.Context, shardID uint32, bucket *metad
 	return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetObjects, visit)
 }
 
-// SetLifecycleCursor records the last key that a pass of bucket's lifecycle rules has handled in a shard, or "" at its end.
-// It takes the credit for scannedCount rows of that pass and for its next deletionCount deletions.
+// SetLifecycleCursor records the last key that a pass of bucket's lifecycle rules has handled in a shard, or "" at
+// its end. It takes the credit for scannedCount rows of that pass and for its next deletionCount deletions.
 func (c *Client) SetLifecycleCursor(ctx context.Context, shardID uint32, bucket *metadatapb.BucketRef, key string,
 	scannedCount, deletionCount int,
 ) error {
 	work := credit.Work{Class: credit.Maintenance, Cost: uint32(scannedCount/scannedRowsPerCredit + deletionCount)}
 	operation := &metadatapb.Mutation_SetLifecycleCursor{SetLifecycleCursor: key}
-	_, err := c.applyToShard(credit.WithWork(ctx, work), shardID, &metadatapb.Mutation{Bucket: bucket, Operation: operation}, direct)
+	mutation := &metadatapb.Mutation{Bucket: bucket, Operation: operation}
+	_, err := c.applyToShard(credit.WithWork(ctx, work), shardID, mutation, direct)
 	return err
 }
 

@@ -67,7 +67,8 @@ func (r *lifecycleRule) convertRule() (*clusterpb.LifecycleRule, error) {
 			rule.ExpirationDays, err = uint32(days), cmp.Or(err, checkRuleNumber("Days", days, maxLifecycleDays))
 		}
 		if len(action.Days) > 1 || len(action.Days) > 0 && action.ExpiredObjectDeleteMarker {
-			err = newBadRequest("MalformedXML", "Expiration of rule %q must have either one Days or ExpiredObjectDeleteMarker", r.ID)
+			err = newBadRequest("MalformedXML",
+				"Expiration of rule %q must have either one Days or ExpiredObjectDeleteMarker", r.ID)
 		}
 	}
 	for _, action := range r.NoncurrentVersionExpiration {
@@ -166,7 +167,8 @@ func (d *document) addLifecycleRule(rule *clusterpb.LifecycleRule) {
 	addParent("Filter", !rule.LegacyPrefix, func() { d.addText("Prefix", rule.Prefix) })
 	d.addText("Status", map[bool]string{true: "Enabled", false: "Disabled"}[rule.Enabled])
 	// A rule without another action had ExpiredObjectDeleteMarker false, and needs it to be valid.
-	addParent("Expiration", rule.ExpireDeleteMarkers || rule.ExpirationDays+rule.NoncurrentDays+rule.AbortUploadDays == 0, func() {
+	hasOtherAction := rule.ExpirationDays+rule.NoncurrentDays+rule.AbortUploadDays > 0
+	addParent("Expiration", rule.ExpireDeleteMarkers || !hasOtherAction, func() {
 		d.addBoolean("ExpiredObjectDeleteMarker", rule.ExpireDeleteMarkers)
 	})
 	addParent("Expiration", rule.ExpirationDays > 0, func() { d.addInteger("Days", int64(rule.ExpirationDays)) })

@@ -101,7 +101,8 @@ func (e *exchange) requireObjectLock() error {
 
 // parseLockHeaders returns the lock that the request asks for its new version, or nil.
 func (e *exchange) parseLockHeaders() (*metadatapb.Lock, error) {
-	modeName, dateText, holdName := e.getHeader(lockModeHeader), e.getHeader(retainUntilHeader), e.getHeader(legalHoldHeader)
+	modeName, dateText := e.getHeader(lockModeHeader), e.getHeader(retainUntilHeader)
+	holdName := e.getHeader(legalHoldHeader)
 	if cmp.Or(modeName, dateText, holdName) == "" {
 		return nil, nil
 	}
@@ -130,7 +131,7 @@ func (e *exchange) setLockHeaders(lock *metadatapb.Lock) {
 }
 
 // buildLockOverride is for a request of the bucket's owner or an administrator. It asks the shard's replicas for the
-// time only if the version's retention has ended by the gateway's clock, which thus can delay a removal but not cause one.
+// time only if the version's retention has ended by the gateway's clock, which thus can only delay a removal.
 func (e *exchange) buildLockOverride(key, versionID string) (*metadatapb.LockOverride, error) {
 	override := &metadatapb.LockOverride{BypassesGovernance: strings.EqualFold(e.getHeader(bypassHeader), "true")}
 	if e.bucket.ObjectLock == nil {

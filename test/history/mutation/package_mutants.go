@@ -49,7 +49,7 @@ var packageMutants = []Mutant{
 	{Name: "no-final-count", Tests: lostResultsTests, Edits: []Edit{{"internal/job/scheduler/end.go", "; storedCount < expectedCount {", "; false {"}}},
 
 	{Name: "no-lock-check", Tests: shardTests, Edits: []Edit{
-		{"internal/metadata/shard/versions.go", "request.LockOverride); rejection != nil {", "request.LockOverride); false && rejection != nil {"},
+		{"internal/metadata/shard/versions.go", "LockOverride); rejection", "LockOverride); false && rejection"},
 	}},
 	{Name: "no-null-version-lock", Tests: shardTests, Edits: []Edit{
 		{"internal/metadata/shard/versions.go", `if versionID == "" && m.checkRemoval(`, "if false && m.checkRemoval("},

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,12 +14,29 @@ import (
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
 func (f *fixture) enableLock(t *testing.T, retention *client.DefaultRetention) {
 	require.NoError(t, f.client.SetVersioning(f.ctx, bucketName, client.VersioningEnabled))
 	require.NoError(t, f.client.EnableObjectLock(f.ctx, bucketName, retention))
+}
+
+func TestGatewayWhoseClockIsAheadCannotEndARetention(t *testing.T) {
+	// The gateway's clock is the real one, and ahead of those of the replicas by skew.
+	var skew atomic.Int64
+	getTime := func() time.Time { return time.Now().Add(-time.Duration(skew.Load())) }
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{GetTime: getTime})
+	f.enableLock(t, nil)
+	f.putObject("key", []byte("data"))
+	lock := &metadatapb.Lock{Mode: clusterpb.RetentionMode_RETENTION_MODE_COMPLIANCE, RetainUntilUnixMs: time.Now().UnixMilli()}
+	version, err := f.objects.SetLock(f.ctx, f.bucket, &metadatapb.SetLock{Key: "key", Lock: lock})
+	require.NoError(t, err)
+	skew.Store(int64(time.Hour))
+	require.ErrorContains(t, f.client.DeleteVersion(f.ctx, bucketName, "key", version.VersionId), "compliance mode")
+	skew.Store(0)
+	require.NoError(t, f.client.DeleteVersion(f.ctx, bucketName, "key", version.VersionId))
 }
 
 func TestRollbackIsRefusedWhileItWouldShortenARetention(t *testing.T) {
