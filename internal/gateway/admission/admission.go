@@ -42,13 +42,14 @@ func (c *Controller) NewTicket(response http.ResponseWriter) Ticket {
 	return Ticket{controller: c, response: response}
 }
 
-// Admit counts the request toward the limit of reads or of writes, or fails with Overloaded after maxQueueDelay.
-func (t *Ticket) Admit(method string) error {
+// Admit counts the request toward the limit of reads or of writes, or fails with Overloaded within maxQueueDelay.
+// hasBackoff means that the client is known to wait before it retries.
+func (t *Ticket) Admit(method string, hasBackoff bool) error {
 	selected := t.controller.writes
 	if method == http.MethodGet || method == http.MethodHead {
 		selected = t.controller.reads
 	}
-	if err := selected.admitRequest(); err != nil {
+	if err := selected.admitRequest(hasBackoff); err != nil {
 		return err
 	}
 	t.limiter, t.start = selected, time.Now()

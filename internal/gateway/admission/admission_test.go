@@ -29,7 +29,7 @@ func TestRequestsThatWaitForClientsLeaveTheLimitAlone(t *testing.T) {
 		var bodies []*io.PipeWriter
 		for range 2 * slowCount {
 			ticket := newTestTicket(controller, 1)
-			require.NoError(t, ticket.Admit(http.MethodPut))
+			require.NoError(t, ticket.Admit(http.MethodPut, false))
 			reader, writer := io.Pipe()
 			bodies = append(bodies, writer)
 			go func() {
@@ -44,10 +44,10 @@ func TestRequestsThatWaitForClientsLeaveTheLimitAlone(t *testing.T) {
 		}
 		synctest.Wait()
 		for range slowCount {
-			require.NoError(t, newTestTicket(controller, 1).Admit(http.MethodPut))
+			require.NoError(t, newTestTicket(controller, 1).Admit(http.MethodPut, false))
 		}
-		require.Equal(t, rpc.Overloaded, rpc.GetCode(newTestTicket(controller, 1).Admit(http.MethodPut)))
-		require.NoError(t, newTestTicket(controller, 1).Admit(http.MethodGet))
+		require.Equal(t, rpc.Overloaded, rpc.GetCode(newTestTicket(controller, 1).Admit(http.MethodPut, false)))
+		require.NoError(t, newTestTicket(controller, 1).Admit(http.MethodGet, false))
 	})
 }
 

@@ -27,7 +27,8 @@ const (
 )
 
 // limiter bounds the requests in progress. Past capacity the excess waits here, where it costs no CPU, and is then refused.
-// An immediate refusal would return as a retry at once, and refusals would take the cores from the admitted requests.
+// An immediate refusal could return as a retry at once, and refusals would take the cores from the admitted requests.
+// A client that backs off is refused at once behind a backlog, because its wait costs nothing there, and a connection here.
 // A window is slow if most of its small requests exceeded targetLatency. Under overload the limit becomes
 // the completion rate times targetLatency, which by Little's law brings latency back to that target.
 // A stall completes nothing, and so leaves the limit alone. A request that waits for its client is in no queue
@@ -61,10 +62,10 @@ func newLimiter(maximum int) *limiter {
 }
 
 // admitRequest waits for up to maxQueueDelay.
-func (l *limiter) admitRequest() error {
-	w := l.enqueueRequest(time.Now())
+func (l *limiter) admitRequest(hasBackoff bool) error {
+	w, err := l.enqueueRequest(time.Now(), hasBackoff)
 	if w == nil {
-		return nil
+		return err
 	}
 	timeout := time.NewTimer(maxQueueDelay)
 	defer timeout.Stop()
@@ -76,17 +77,21 @@ func (l *limiter) admitRequest() error {
 	}
 }
 
-// enqueueRequest returns nil if the request is admitted at once.
-func (l *limiter) enqueueRequest(now time.Time) *waiter {
+// enqueueRequest returns no waiter if the request is admitted or refused at once.
+func (l *limiter) enqueueRequest(now time.Time, hasBackoff bool) (*waiter, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.admitWaiters(now); l.queue.Len() == 0 && l.countActiveRequests() < l.limit {
 		l.count++
-		return nil
+		return nil, nil
+	}
+	// Under overload, a queue of this length drains in targetLatency.
+	if hasBackoff && l.queue.Len() >= l.limit {
+		return nil, l.newRefusal()
 	}
 	w := &waiter{start: now, admitted: make(chan struct{})}
 	w.element = l.queue.PushBack(w)
-	return w
+	return w, nil
 }
 
 // expireWaiter refuses w, unless it has been admitted or can be now.
@@ -97,6 +102,10 @@ func (l *limiter) expireWaiter(w *waiter, now time.Time) error {
 		return nil
 	}
 	l.queue.Remove(w.element)
+	return l.newRefusal()
+}
+
+func (l *limiter) newRefusal() error {
 	return rpc.Errorf(rpc.Overloaded, "the gateway is overloaded: %d such requests are in progress, and %d wait", l.countActiveRequests(), l.queue.Len())
 }
 

@@ -53,7 +53,7 @@ func (m *queueModel) runLoad(duration time.Duration, arrivalRate, capacity int) 
 			arrivalCount++
 		}
 		for range arrivalCount {
-			if w := m.limiter.enqueueRequest(m.now); w != nil {
+			if w, _ := m.limiter.enqueueRequest(m.now, false); w != nil {
 				m.waiters = append(m.waiters, w)
 			}
 		}
@@ -103,11 +103,11 @@ func TestOrderOfWaitingRequests(t *testing.T) {
 	for delay, expected := range map[time.Duration]int{targetLatency / 2: 0, 2 * targetLatency: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			l, start := newLimiter(2), time.Now()
-			require.NoError(t, errors.Join(l.admitRequest(), l.admitRequest()))
+			require.NoError(t, errors.Join(l.admitRequest(false), l.admitRequest(false)))
 			var outcomes [2]error
 			var waiters sync.WaitGroup
 			for index := range outcomes {
-				waiters.Go(func() { outcomes[index] = l.admitRequest() })
+				waiters.Go(func() { outcomes[index] = l.admitRequest(false) })
 				synctest.Wait()
 			}
 			time.Sleep(delay)
@@ -118,4 +118,25 @@ func TestOrderOfWaitingRequests(t *testing.T) {
 			require.Equal(t, maxQueueDelay, time.Since(start))
 		})
 	}
+}
+
+// One limit's worth of requests waits. Behind those, only a client that might retry at once does.
+func TestClientWithBackoffIsRefusedAtOnceBehindABacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := newLimiter(2), time.Now()
+		require.NoError(t, errors.Join(l.admitRequest(true), l.admitRequest(true)))
+		var outcomes [3]error
+		var waiters sync.WaitGroup
+		for index, hasBackoff := range []bool{true, true, false} {
+			waiters.Go(func() { outcomes[index] = l.admitRequest(hasBackoff) })
+			synctest.Wait()
+		}
+		require.Equal(t, rpc.Overloaded, rpc.GetCode(l.admitRequest(true)))
+		require.Zero(t, time.Since(start))
+		for range outcomes {
+			l.releaseRequest(start, time.Now(), true)
+		}
+		waiters.Wait()
+		require.NoError(t, errors.Join(outcomes[:]...))
+	})
 }

@@ -115,7 +115,7 @@ func (e *exchange) serveRequest() (err error) {
 		return err
 	}
 	e.setBrowserHeaders()
-	if err := e.ticket.Admit(e.request.Method); err != nil {
+	if err := e.ticket.Admit(e.request.Method, invocation.HasBackoff(e.request)); err != nil {
 		return err
 	}
 	defer func() {
