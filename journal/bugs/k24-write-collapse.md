@@ -65,3 +65,26 @@ At a fixed 15,000 a second for 300 s, 3c6ea68 passed one run of three. One was o
 | A bound of 16,384 on the queue | Past it refusals were immediate again, and the model collapsed as before |
 | First attempts before retries | Not built: a few concurrent `cp -r` could starve each other's retries |
 | Staggered memtables; a later return of leaderships | Not built. Flushes raised the p99 but started no overload in these runs |
+
+## With a real SDK
+
+An open loop of 4 KB PUTs through 64 clients of the AWS SDK for Go, each with three attempts and its retry quota. Seven servers share two cores, and two of them are the gateways.
+The capacity is about 2,000 to 3,000 a second. The load is 1,200 a second, with 3,600 for 6 s. The hypervisor took up to a fifth of the clients' cores.
+
+**Connections took every file descriptor.** Each waiting attempt holds a connection. In a first run, with one gateway, no retry quota and larger pools of idle connections, the server reached its limit of 20,000.
+Its store could open no segment, and its replicas restarted. Connections now get half of the limit, and a new one replaces the longest idle one (`TestConnectionsStayWithinTheirLimit`).
+
+**The wait of 1 s does not help against an SDK,** which backs off by itself and makes the same number of attempts. Such a client is now refused at once if a limit's worth of requests already waits.
+Three alternating runs, both builds with the bound on connections:
+
+| Build | Confirmed a second during the burst | From its end to a p50 below 250 ms, s | To a p99 below 500 ms, s |
+| --- | --- | --- | --- |
+| Every refusal after 1 s | 1,032; 1,133; 1,620 | 10; 10; 2 | Over 12; 10; 4 |
+| At once for an SDK | 1,121; 1,294; 2,345 | 4; 2; 2 | 10; 4; 4 |
+
+**Still open.** The confirmed rate falls while the burst lasts. In a profile, half of the gateway's CPU went to accepting, parsing and answering attempts outside the handler, and an admitted request waits for a core behind them.
+The limiter sees a request only after that work. Ideas, none built: a cheaper refusal than `net/http` allows, and pacing the accepts, which would also delay reads and move the backlog into the kernel.
+The model's test cannot pass as it is written: its clients never give up, and their backlog of 10,000 needs all of its 10 s even if refusals are free.
+
+**A rig that failed.** Six one-core servers on a quiet 32-core machine confirmed 10,000 to 18,500 PUTs a second in a closed loop of 3 s. With SDK clients at twice that and no retry quota, both builds fell below a third of it, and neither
+had recovered after 14 s. But the machine used 18 to 21 cores on average, of which the servers had 9, so the clients were probably saturated too. It decided nothing.

@@ -13,3 +13,5 @@ Pages of scans and maintenance keep their floor for each client. Their callers h
 
 **Open.** The signal is still CPU alone (`TestKnownBugJobDoesNotYieldOnASlowDisk`). A signal from delay failed on real machines; see [admission.md](../admission.md).
 Whether garbage collection keeps up with 15,000 deletes a second was not measured.
+
+A smaller bound in flight cannot pass that test: one batch occupies its disk for 27 ms, and the test allows 20. A fix needs smaller batches as well as a signal from the disk or the link.

@@ -1,0 +1,52 @@
+# N371: a restart of all storage nodes overloaded the cluster
+
+After 476 storage nodes restarted together, the write p99 was 6 s for half a minute.
+
+## Causes
+
+| Cause | Fix | Test |
+| --- | --- | --- |
+| The first page of a scan ran as a user's request, and each of the 7,616 scans fitted in one | Maintenance takes credit from its first page | `TestFirstPageOfMaintenanceTakesCredit` |
+| A row of `scanCopies` costs 16 µs and was charged 1.25 | A page is admitted with an estimate, and then charged for its rows. So is each repetition of it behind a pending write | `TestReconciliationsShareABoundedPartOfABusyHost` |
+| Every waiter starts after 2 s, so credit alone would only have delayed the burst | An overdue page of a reconciliation is refused. Its node repeats it for as long as the shard answers | `TestReconciliationOutlastsRefusals` |
+| A small store was scrubbed at up to 512 MiB/s from its second second, which took two thirds of the storage nodes' CPU | That scrub runs for 5% of the time, so it slows down with the disk or the core | `TestPromptScrubLeavesTheDiskToUsers` |
+
+**A wrong guess** was that credit would suffice. With it the metadata core had idle time, and the p99 was still 2.2 and 6.7 s in two runs. A profile of the storage nodes then showed the scrub.
+
+## Options (reasoned)
+
+| Option | Result |
+| --- | --- |
+| Reserve a whole page's cost | Rejected: 3,277 exceeds the bound in flight, so one empty scan would stop a job's commits |
+| Charge by elapsed time | Rejected: it counts waits for a core, and is zero in the simulation |
+| Reconciliations in the class of maintenance | Rejected: repairs would queue behind hundreds of them, and they would take the whole minimum share of 25% from a busy host |
+| A class after maintenance | Rejected: a job that uses its credit would leave one page in 2 s for each shard |
+| A gate of their own, with a minimum of 5% | Chosen |
+
+## The background scans
+
+| Scan | Credit |
+| --- | --- |
+| Reconciliation | Its own gate, 16 µs a row |
+| Evacuation, rebalancing, the counts of a drain, the samples of `ok-to-stop`, a repair's lookups | Maintenance, 16 µs a row |
+| Orphan sweep (`ClassifyCopies`), which took none | Maintenance, 16 µs a copy. That is the cost of the similar lookup above, and was not measured |
+| Garbage, audit, `fsck`, writers, pins, uploads, reservations | Maintenance, 1.25 µs a row. The first page ranks as small work, and is charged afterwards |
+| Lifecycle rules | Paid with each step of their cursor |
+| All jobs, for cleanup; sums of publications | From the second page. They took none |
+| Buckets' counters; active jobs | The counters from the second page, the jobs none: users wait for them |
+
+**Cost.** On a host above 75%, a replica serves reconciliations about 1,100 rows a second (4 cores, 11 replicas, calculated), which also delays the refill of an empty disk.
+The scrub after a start takes up to twenty times as long.
+
+## Measurements
+
+20 storage nodes with 80,000 objects, 4 shards and 100 writes a second. All metadata processes share one core, and all others a second one. The machine was loaded by other work.
+
+| Build | p99 in the 8 s after the restart, ms |
+| --- | --- |
+| Before | 997, 1,887; 3,903 in 6 s |
+| Credit alone | 6,676, 250; 2,183 in 6 s |
+| With the scrub's share | 546, 577, 301, 782 |
+
+The p99 before the restart varied from 61 to 2,392 ms, so these runs do not show a factor of 1.5. Processes that share a core each claim the same spare CPU, and the rig overstates their credit.
+The cluster of 476 nodes was not run again.
