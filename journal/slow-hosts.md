@@ -58,3 +58,17 @@ Two of the six declared themselves slow within 3 s of a load's start, with 10 an
 In a job of a million inputs on noisy machines, four shards changed their leader and changed back 30 s later, which was the hold-down. The log was not kept, but it was
 probably this rule. Such a burst ends before a handover pays, and a job must cause no election. So a host now has to be an outlier for 20 s, unless half of its ticks are late, and the
 hold-down starts at 2 minutes. The measurement above predates that: its gain now comes 20 s later.
+
+## Nodes of every role
+
+The rule above covers only busy metadata hosts. A gateway that ran a tenth of the time gave a write p99 of 5.5 s, and a leader that paused for 3 s of every 8 took its shards back each time.
+So each node now reports the median delay of its heartbeats, from their due time to the first response, and of its syncs. The trackers compare it with the nodes of its site and roles, and count its outages.
+
+| Option | Result |
+| --- | --- |
+| Each caller times its own requests | Not built. A client would need many slow requests to learn, and the status could not name the node |
+| Exact latencies in heartbeats | Not built. Every heartbeat would change the liveness table, so they are rounded to powers of two |
+| Avoid every outlier | Not built. Two overloaded gateways would pass their load back and forth, so a group with mostly slow nodes has none |
+
+`scripts/measure-slow-node`, one run each on a machine with a load average of 160, at 100 writes a second: the p99 was 46 ms before and 38 ms from 10 s after a gateway was slowed, and 37 and 38 ms with a pausing leader.
+Both were named in the status. The jobs of those runs took 2 to 12 s against 3 to 5 s before, which that machine's noise leaves undecided. A slow storage node and a slow scheduler have not been timed.

@@ -118,6 +118,8 @@ func (n *Node) collectProcess(w metricWriter) {
 func (n *Node) collectCluster(w metricWriter) {
 	clusterMap := n.Member.GetMap()
 	w.writeGauge("mobula_cluster_map_version", "Version of this node's cluster map.", float64(clusterMap.GetVersion()))
+	w.writeFlag("mobula_node_slow", "1 if this node is avoided because it is slow or flaps.",
+		n.Member.IsSlow(n.transport.Self().ID), "node", n.config.Name)
 	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
 		return
 	}
@@ -125,9 +127,6 @@ func (n *Node) collectCluster(w metricWriter) {
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
 		if n.Member.IsLive(rpc.NodeID(node.Id)) {
 			liveCounts[node.Site]++
-			if n.Member.IsSlow(rpc.NodeID(node.Id)) {
-				w.writeGauge("mobula_node_slow", "1 for each node that is avoided because it is slow or flaps.", 1, "node", node.Name, "site", node.Site)
-			}
 		} else if node.State != clusterpb.NodeState_NODE_STATE_REMOVED {
 			downCounts[node.Site]++
 		}

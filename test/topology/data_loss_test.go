@@ -26,7 +26,7 @@ func TestRemovalOfTheLastHolderNeedsConsent(t *testing.T) {
 			require.Len(f.t, paths, 1)
 			content, err := os.ReadFile(paths[0])
 			require.NoError(f.t, err)
-			content[len(content)/2] ^= 1
+			clear(content[len(content)/2:][:64<<10]) // This exceeds what the parity corrects.
 			require.NoError(f.t, os.Chmod(paths[0], 0o600))
 			return os.WriteFile(paths[0], content, 0o600)
 		},

@@ -67,7 +67,7 @@ class Boto3Test(unittest.TestCase):
         self.assertEqual(tags, s3.get_object_tagging(Bucket=BUCKET, Key="tagged")["TagSet"])
         s3.delete_object_tagging(Bucket=BUCKET, Key="tagged")
         self.assert_status(501, s3.put_object_acl, Key="tagged", ACL="public-read")
-        self.assert_status(501, s3.put_object_retention, Key="tagged", Retention={"Mode": "GOVERNANCE"})
+        self.assert_status(400, s3.put_object_retention, Key="tagged", Retention={"Mode": "GOVERNANCE"})
         self.assertEqual(b"data", read_object("tagged"))
 
     def test_empty_uploads_do_not_disturb_the_connection(self):
