@@ -45,7 +45,7 @@ func TestForkedBashAndDelegatedProgramsEqualNewOnes(t *testing.T) {
 		`paste <(zcat -f "$MOBULA_INPUT_FILE" | wc -l) <(md5sum <"$MOBULA_INPUT_FILE")`:      "paste md5sum",
 		`head -c 5 >/dev/null; { cat | md5sum; } 2>/dev/null; wc -c`:                         "head cat",
 		`for m in AAAA X; do if zcat -f "$MOBULA_INPUT_FILE" | grep -c $m; then :; fi; done`: "grep",
-		`zcat -f | grep -c X; echo "${PIPESTATUS[*]} $? $_ $# $0 $SECONDS $LINENO"`:          "grep",
+		`zcat -f | grep -c X; echo "${PIPESTATUS[*]} $? $_ $# $0 $LINENO"`:                   "grep",
 		`printenv; export A=1; B=2 printenv A B; declare -p MOBULA_INPUT`:                    "printenv",
 		`echo "$_ $BASH_SUBSHELL ${#BASH_SOURCE[@]} $-"; ls /dev/fd/; ((BASHPID == $$))`:     "bash",
 		`bash count.sh "$MOBULA_INPUT_FILE"; sh -c 'zcat -f | wc -l'`:                        "basename awk",
