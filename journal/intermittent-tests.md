@@ -96,3 +96,9 @@ In the same run, at a load average of 240, the machine's disk stalled for over 1
 
 `TestNodesJoinAndRestartAfterAllInitialMetadataNodesAreReplaced` once failed in `dev up`, which asked whether a node had exited as removed, and then whether it had exited at all.
 An exit between the two counted as a failure. The order is now reversed. The test is unchanged, and none forces the race.
+
+## Ready by the previous process's heartbeats
+
+`TestUploadUsesANodeThatRestartedDuringIt` once got 503, with `no handshake within 5s`. The logs show that the restarted storage node took 6 s to start, and that `dev up`
+had returned before: the node's port was open, and the gateways still counted the killed process as live. The upload thus ended while its site had no storage node, and 503 was right.
+`dev up` now also asks each node's own probe. The test is unchanged. In that run only the storage nodes started slowly, in 8 and 11 s against 0.7 s for the others, which points at their trial sandbox.

@@ -72,7 +72,7 @@ func (c *Cluster) waitForListener(ctx context.Context, name, address string) err
 	})
 }
 
-// WaitUntilReady waits until every gateway can serve reads and writes, and sees every node.
+// WaitUntilReady waits until every node has started, and every gateway can serve reads and writes and sees every node.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
@@ -83,14 +83,25 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			}
 		}
 		for _, node := range c.layout.Nodes {
-			if node.HTTPAddress != "" && !c.isRemoved(node.Name) {
-				if err := c.checkGateway(ctx, node); err != nil {
-					return fmt.Errorf("%s is not ready: %w", node.Name, err)
-				}
+			if c.isRemoved(node.Name) {
+				continue
+			}
+			if err := c.checkNode(ctx, node); err != nil {
+				return fmt.Errorf("%s is not ready: %w", node.Name, err)
 			}
 		}
 		return nil
 	})
+}
+
+// checkNode asks the node itself, because gateways count a restarting node as live by its previous process's heartbeats.
+// A node serves its metrics listener once all its roles have started.
+func (c *Cluster) checkNode(ctx context.Context, node Node) error {
+	_, err := sendRequest(ctx, nil, http.MethodGet, "http://"+node.MetricsAddress+"/_mobula/health", nil)
+	if err != nil || node.HTTPAddress == "" {
+		return err
+	}
+	return c.checkGateway(ctx, node)
 }
 
 func (c *Cluster) checkGateway(ctx context.Context, gateway Node) error {
