@@ -71,8 +71,21 @@ The first version covered `write` and `send` on amd64 (N471, N472). What the oth
 | `read` of `/dev/zero` or `/dev/urandom`, `getrandom`, `MSG_WAITALL` | These end early too, and were not in the report. `MSG_WAITALL` is continued only on a stream, where it would not merge datagrams |
 | EINTR | The call is repeated, and gets its timeout's result once that has passed since the first interruption. The start of the call is unknown, so `epoll_wait` takes up to twice its timeout, and the calls with a `timespec` three times. A socket's timeout starts again each time |
 | arm64 | The result has replaced the first argument. The kernel keeps `orig_x0`, and `/proc/PID/syscall` shows it once the tracer has set the call's number again through `NT_ARM_SYSTEM_CALL`. The package's tests passed under `qemu-system-aarch64` with Debian's Linux 6.1 |
-| Several threads | SIGCHLD can wake one thread while another dequeues it, so the first never stops. The signal is sent when the tracer reaps the child. So it peeks with `WNOWAIT`, and interrupts all threads of the parent first. Without that, the test's write was short in 2 of 2 runs. The same race after a `kill` cannot be prevented, and fails the task |
+| Several threads | SIGCHLD can wake one thread while another dequeues it, so the first never stops. The signal is sent when the tracer reaps the child. So it peeks with `WNOWAIT`, and interrupts all threads of the parent first. Without that, the test's write was short in 2 of 2 runs. |
 | The CPU limit | SIGSTOP and SIGCONT also ran the handlers of SIGCONT and SIGCHLD, which end a call legitimately. The watchdog now holds the tracees in a ptrace stop. A persistent process has no tracer, so a task that is throttled in one runs again |
+
+### Signals for a whole process
+
+The race between threads remained for every other sender (N591). A child that was stopped and continued 40 times cut its parent's write short in 3 of 3 runs, with no error. `kill` failed the task, but only if a thread other than the leader took the signal, and `kill -PIPE` was not continued at all.
+
+| Option | Outcome |
+| --- | --- |
+| Fail or rerun the task when a thread stops with such a signal | Unsound: the writer can exit, which kills that thread, before the tracer has seen its stop |
+| Stop at each large write | Two stops for each 64 KiB of every program with threads |
+| Hold the parent while the child stops | A listening tracee sends SIGCHLD for SIGCONT before it reports anything |
+| **Watch the receiver before the signal is sent** | Chosen. Its threads run under `PTRACE_SYSCALL` from then on, so no call returns unseen |
+
+A stop signal's delivery makes the parent watched. A seccomp filter announces `kill` and its like, whose targets become watched if they ignore the signal, and `PR_SET_CHILD_SUBREAPER`, since an inherited zombie sends SIGCHLD. Only such a process with several threads pays, with up to three stops for each call. An ignored signal of a timer or a descriptor has no sender to stop, and fails the task if the process has threads.
 
 ## Wrong guesses
 

@@ -165,6 +165,9 @@ func (m *Manager) allocateName() string {
 func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskError, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if task.Shell != nil && s.runner != nil && s.runner.command != "" {
+		s.stopRunner() // After Init, its filter lets only traced processes send signals.
+	}
 	if failure, err := s.prepareRequest(ctx); failure != nil || err != nil {
 		return failure, err
 	}

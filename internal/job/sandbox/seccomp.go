@@ -1,11 +1,9 @@
 package sandbox
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"runtime"
 	"slices"
-	"unsafe"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/seccomp"
 
@@ -99,24 +97,9 @@ func buildSeccompFilter(hasListener bool) []bpf.Instruction {
 // except before Linux 5.19, where a signal could end a call whose memory the node is writing, and under another listener.
 func installSeccompFilter() (listeners []int, err error) {
 	const listenerFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
-	if listener, err := loadSeccompFilter(buildSeccompFilter(true), listenerFlags); err == nil {
+	if listener, err := seccomp.Install(buildSeccompFilter(true), listenerFlags); err == nil {
 		return []int{listener}, nil
 	}
-	_, err = loadSeccompFilter(buildSeccompFilter(false), 0)
+	_, err = seccomp.Install(buildSeccompFilter(false), 0)
 	return nil, err
-}
-
-func loadSeccompFilter(filter []bpf.Instruction, flags uintptr) (listener int, err error) {
-	instructions, err := bpf.Assemble(filter)
-	if err != nil {
-		return -1, err
-	}
-	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))}
-	// Without SPEC_ALLOW, kernels before 5.16 turn on slow speculation mitigations for every task.
-	flags |= unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
-	result, _, errno := unix.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
-	if errno != 0 {
-		return -1, fmt.Errorf("install seccomp filter: %w", errno)
-	}
-	return int(result), nil
 }

@@ -305,6 +305,17 @@ func TestFailureOutlivesTheNextTask(t *testing.T) {
 	require.Equal(t, &api.TaskError{Code: api.NonZeroExit, ExitCode: 3, Message: "command exited with status 3", Stderr: "message\n"}, failure)
 }
 
+func TestShellSendsSignalsAfterInit(t *testing.T) {
+	t.Parallel()
+	streams, err := NewShell(`trap 'exit 0' USR1; test -e file && kill -USR1 $$; exit 1`, "")
+	require.NoError(t, err)
+	defer streams.Close()
+	s := newFixture(t, Config{}).newSandbox(Spec{Init: "sh -c 'touch file'"})
+	failure, err := s.RunTask(t.Context(), Task{Shell: streams})
+	require.NoError(t, err)
+	require.Nil(t, failure)
+}
+
 func TestShellIsTheFirstTaskOfItsSandbox(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})

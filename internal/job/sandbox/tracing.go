@@ -20,6 +20,8 @@ type processEvents struct {
 	// reportPipe is the FIFO at taskenv.ReportPath, and records holds an incomplete record from it.
 	reportPipe int
 	records    []byte
+	// hasSignalFilter is set after trace.InstallFilter. The runner can then start no untraced task.
+	hasSignalFilter bool
 }
 
 func (p *processEvents) open() error {
@@ -42,6 +44,9 @@ func (e *Execution) startTracing() {
 	}
 	e.hasNewProcesses, e.events.records = true, e.events.records[:0]
 	if e.request.Shell == nil {
+		if !e.events.hasSignalFilter {
+			e.events.hasSignalFilter, e.err = true, errors.Join(e.err, trace.InstallFilter())
+		}
 		e.observer = e.executor.NewObserver()
 		e.tracer = trace.NewTracer(e.observer, ptraceKey)
 		e.tracer.Intercept = func(process *trace.Suspension) bool { return e.executor.Intercept(e, process) }

@@ -2,7 +2,9 @@
 package seccomp
 
 import (
+	"fmt"
 	"slices"
+	"unsafe"
 
 	"golang.org/x/net/bpf"
 	"golang.org/x/sys/unix"
@@ -49,4 +51,20 @@ func ReturnIfArgument(argumentIndex uint32, value uint64, result bpf.Instruction
 	return slices.Concat(
 		[]bpf.Instruction{bpf.JumpIf{Cond: bpf.JumpEqual, Val: uint32(value), SkipFalse: 3}, LoadArgument(argumentIndex, 1)},
 		ReturnIf(bpf.JumpEqual, result, uint32(value>>32)))
+}
+
+// Install adds filter to the calling thread and its future descendants.
+func Install(filter []bpf.Instruction, flags uintptr) (listener int, err error) {
+	instructions, err := bpf.Assemble(filter)
+	if err != nil {
+		return -1, err
+	}
+	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))}
+	// Without SPEC_ALLOW, kernels before 5.16 turn on slow speculation mitigations for every task.
+	flags |= unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
+	result, _, errno := unix.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	if errno != 0 {
+		return -1, fmt.Errorf("install seccomp filter: %w", errno)
+	}
+	return int(result), nil
 }

@@ -61,7 +61,6 @@ func (t *thread) handleInterruption(signal unix.Signal) error {
 	switch {
 	case t.hasSignalHandler(signal):
 		t.handledRegisters = current
-	case signal == unix.SIGPIPE || signal == unix.SIGXFSZ: // The remainder would raise these again without end.
 	case err != nil:
 		if _, isAlive := t.getRegisters(); isAlive {
 			return fmt.Errorf("an ignored signal or the CPU limit has interrupted %w, which cannot be resumed", err)
@@ -106,6 +105,9 @@ func (t *thread) handleSyscallStop() {
 		c.registers.setResult(c.registers.getResult() + result)
 		c.transfers = skipBytes(c.transfers, uint64(result))
 		isIncomplete = len(c.transfers) > 0
+	}
+	if result == -int64(unix.EPIPE) || result == -int64(unix.EFBIG) {
+		t.handledRegisters = c.registers // A signal follows, which each further attempt would raise again.
 	}
 	if isIncomplete {
 		t.prepareNextCall()

@@ -28,8 +28,8 @@ func runPython(t *testing.T, isPausing bool, arguments ...string) (string, error
 	if _, err := exec.LookPath("python3"); err != nil {
 		testenv.SkipUnlessRequired(t, "python3 is not installed")
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	runtime.LockOSThread() // The thread ends with the test, and so does its filter.
+	require.NoError(t, errors.Join(unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), InstallFilter()))
 	output, err := os.Create(filepath.Join(t.TempDir(), "output"))
 	require.NoError(t, err)
 	defer output.Close()
@@ -72,22 +72,18 @@ ctypes.CDLL(None).recvmmsg(reader.fileno(), ctypes.create_string_buffer(128), 2,
 	require.ErrorContains(t, err, "recvmmsg")
 }
 
-func TestIgnoredSignalThatAnotherThreadTakesIsAnError(t *testing.T) {
-	output, err := runPython(t, false, "-c", `
-import ctypes, os, signal, threading, time
-def change_mask():
-    libc, mask = ctypes.CDLL(None), ctypes.create_string_buffer(b'\1', 128)
-    while True: libc.sigprocmask(signal.SIG_BLOCK, mask, None), libc.sigprocmask(signal.SIG_UNBLOCK, mask, None)
-(read_end, write_end), parent = os.pipe(), os.getpid()
-if not os.fork():
-    os.close(write_end)
-    for _ in range(200): time.sleep(0.001), os.kill(parent, signal.SIGWINCH)
-    os._exit(len(open(read_end, 'rb').read()) & 0)
-threading.Thread(target=change_mask, daemon=True).start()
-print(os.write(write_end, bytes(1000000)))`)
-	if err == nil {
-		require.Equal(t, "1000000\n", output)
-	} else {
-		require.ErrorContains(t, err, "SIGWINCH")
-	}
+func TestIgnoredTimerOfAProcessWithThreadsIsAnError(t *testing.T) {
+	_, err := runPython(t, false, "-c", `
+import signal, threading, time
+signal.signal(signal.SIGALRM, signal.SIG_IGN)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
+is_done = threading.Event()
+thread = threading.Thread(target=is_done.wait)
+thread.start()
+signal.setitimer(signal.ITIMER_REAL, 0.001)
+while not signal.sigpending(): time.sleep(0.001)
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])
+is_done.set()
+thread.join()`)
+	require.ErrorContains(t, err, "SIGALRM")
 }

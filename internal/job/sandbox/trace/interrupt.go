@@ -1,7 +1,6 @@
 package trace
 
 import (
-	"fmt"
 	"iter"
 	"maps"
 	"unsafe"
@@ -61,48 +60,22 @@ func (t *Tracer) Wait(status *unix.WaitStatus, usage *unix.Rusage) (pid int, err
 	}
 	const trappedCode = 4
 	if ended := t.threads[int(info.pid)]; info.code != trappedCode && ended != nil && ended.pid == ended.threadID {
-		t.interruptThreads(parseProcField(ended.readProcFile("status"), "PPid"))
+		if parent := t.getParent(ended); parent != nil && parent.hasThreads && !parent.hasSignalHandler(unix.SIGCHLD) {
+			t.interruptThreads(parent.pid)
+		}
 	}
 	return unix.Wait4(int(info.pid), status, options, usage)
 }
 
+// getParent returns the leader of the parent process, or nil if that is not traced.
+func (t *Tracer) getParent(child *thread) *thread {
+	return t.threads[parseProcField(child.readProcFile("status"), "PPid")]
+}
+
 func (t *Tracer) interruptThreads(pid int) {
-	var group []*thread
 	for _, thread := range t.threads {
 		if thread.pid == pid && !thread.hasEnded {
-			group = append(group, thread)
-		}
-	}
-	if len(group) > 1 && !group[0].hasSignalHandler(unix.SIGCHLD) {
-		for _, thread := range group {
 			thread.interrupt()
 		}
 	}
-}
-
-// checkSignalReceiver returns an error if receiver has taken an ignored signal that kill or a timer has sent to its
-// process. The kernel wakes the leader for that, whose call may then have returned early without any stop.
-func (t *Tracer) checkSignalReceiver(receiver *thread, signal unix.Signal) error {
-	leader := t.threads[receiver.pid]
-	if leader == nil || leader == receiver || leader.resumeRequest != 0 {
-		return nil
-	}
-	switch signal {
-	case unix.SIGCHLD, unix.SIGCONT, unix.SIGPIPE, unix.SIGXFSZ:
-		return nil // Every thread stops for the first two, and the others go to the thread that causes them.
-	}
-	const threadDirectedCode = -6 // SI_TKILL
-	var info unix.Siginfo
-	if !receiver.accessData(unix.PTRACE_GETSIGINFO, 0, unsafe.Pointer(&info)) || info.Code == threadDirectedCode {
-		return nil
-	}
-	isIgnored := receiver.isSignalInSet(signal, "SigIgn")
-	if signal == unix.SIGWINCH || signal == unix.SIGURG {
-		isIgnored = !receiver.hasSignalHandler(signal)
-	}
-	if !isIgnored || leader.isSignalInSet(signal, "SigBlk") {
-		return nil
-	}
-	return fmt.Errorf("a process with several threads was sent %s, which it ignores, and which may have cut a call short",
-		unix.SignalName(signal))
 }

@@ -8,13 +8,12 @@ package trace
 import (
 	"cmp"
 	"fmt"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
 const processOptions = unix.PTRACE_O_TRACEFORK | unix.PTRACE_O_TRACEVFORK | unix.PTRACE_O_TRACECLONE |
-	unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_TRACESYSGOOD
+	unix.PTRACE_O_TRACEEXEC | unix.PTRACE_O_TRACEEXIT | unix.PTRACE_O_TRACESYSGOOD | unix.PTRACE_O_TRACESECCOMP
 
 // syscallStopSignal marks the entry and the exit of a system call after PTRACE_SYSCALL.
 const syscallStopSignal = unix.SIGTRAP | 0x80
@@ -70,6 +69,8 @@ type thread struct {
 	precedesForkEvent bool
 	// isInspected is set in the group's leader.
 	isInspected, hasEnded bool
+	// hasThreads and isWatched are set in the leader: see watchProcess.
+	hasThreads, isWatched bool
 	// isInterrupted is set from PTRACE_INTERRUPT until the next stop.
 	isInterrupted bool
 	// resumeRequest is not 0 while the thread is held in a stop that has been handled.
@@ -89,14 +90,10 @@ func NewTracer(observer Observer, key uint64) *Tracer {
 	return &Tracer{observer: observer, key: key, threads: map[int]*thread{}}
 }
 
-// Attach starts to trace a process that has neither threads nor children yet.
+// Attach starts to trace a process that has neither threads nor children yet. It follows InstallFilter.
 func (t *Tracer) Attach(pid int) error {
-	options := uintptr(processOptions)
-	if t.Syscalls != nil || t.SyscallHook != nil {
-		options |= unix.PTRACE_O_TRACESECCOMP
-	}
 	attached := &thread{tracee: tracee{pid, t.key}, pid: pid}
-	if errno := attached.sendRequest(unix.PTRACE_SEIZE, options); errno != 0 {
+	if errno := attached.sendRequest(unix.PTRACE_SEIZE, processOptions); errno != 0 {
 		return fmt.Errorf("trace process %d: %w", pid, errno)
 	}
 	if t.threads[pid] = attached; t.isPaused {
@@ -139,9 +136,11 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 	case 0:
 		if status.StopSignal() != syscallStopSignal {
 			signal = status.StopSignal()
-			t.Err = cmp.Or(t.Err, stopped.handleInterruption(signal), t.checkSignalReceiver(stopped, signal))
+			t.Err = cmp.Or(t.Err, stopped.handleInterruption(signal), t.inspectSignal(stopped, signal))
 		} else if stopped.continuation != nil {
 			stopped.handleSyscallStop()
+		} else {
+			stopped.interruptAfterCall()
 		}
 	case unix.PTRACE_EVENT_STOP:
 		if status.StopSignal() != unix.SIGTRAP {
@@ -163,7 +162,7 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 		if formerID := stopped.getEventMessage(); formerID != threadID {
 			delete(t.threads, formerID)
 		}
-		stopped.isInspected, stopped.continuation = false, nil
+		stopped.isInspected, stopped.hasThreads, stopped.continuation = false, false, nil
 		if t.observer.InspectStart(pid, newProcess(pid, threadID)); t.Syscalls != nil {
 			t.Syscalls.InspectExec(pid)
 		}
@@ -181,7 +180,7 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 			t.observer.InspectFailure(pid, newProcess(pid, threadID), exitStatus)
 		}
 	}
-	if stopped.continuation != nil && request == unix.PTRACE_CONT {
+	if request == unix.PTRACE_CONT && (stopped.continuation != nil || t.stopsAtEachCall(pid)) {
 		request = unix.PTRACE_SYSCALL
 	}
 	stopped.resumeRequest, stopped.resumeSignal = request, signal
@@ -191,20 +190,17 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 }
 
 func (t *Tracer) handleSyscall(stopped *thread) (isHeld bool) {
-	// This is the kernel's struct ptrace_syscall_info.
-	var info struct {
-		_         [3]uint64
-		number    uint64
-		arguments [6]uint64
+	info, isRead := stopped.getSyscallInfo()
+	if !isRead {
+		return false // After SIGKILL the tracee skips the call.
 	}
-	// After SIGKILL this fails, and the tracee skips the call.
-	if !stopped.accessData(unix.PTRACE_GET_SYSCALL_INFO, unsafe.Sizeof(info), unsafe.Pointer(&info)) {
-		return false
-	}
+	number := info.numberOrResult
+	isAnnouncement := t.watchReceivers(stopped, call{number, info.arguments})
 	if t.SyscallHook != nil {
-		return t.SyscallHook(stopped.threadID, uint32(info.number), info.arguments)
+		return t.SyscallHook(stopped.threadID, uint32(number), info.arguments)
+	} else if t.Syscalls != nil && !isAnnouncement {
+		t.Syscalls.InspectSyscall(stopped.pid, stopped.threadID, uint32(number), info.arguments)
 	}
-	t.Syscalls.InspectSyscall(stopped.pid, stopped.threadID, uint32(info.number), info.arguments)
 	return false
 }
 
@@ -230,8 +226,8 @@ func (t *Tracer) addThread(threadID, parentPID int) *thread {
 	}
 	if t.threads[threadID] = created; created.pid == threadID {
 		t.observer.AddFork(parentPID, threadID)
-	} else {
-		t.hasThreads = true
+	} else if leader := t.threads[created.pid]; leader != nil {
+		t.hasThreads, leader.hasThreads = true, true
 	}
 	return created
 }

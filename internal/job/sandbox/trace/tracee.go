@@ -35,6 +35,19 @@ func (t tracee) getEventMessage() int {
 	return int(message)
 }
 
+// syscallInfo is the kernel's struct ptrace_syscall_info.
+type syscallInfo struct {
+	operation      uint8
+	_              [2]uint64
+	numberOrResult uint64
+	arguments      [6]uint64
+}
+
+func (t tracee) getSyscallInfo() (info syscallInfo, isRead bool) {
+	isRead = t.accessData(unix.PTRACE_GET_SYSCALL_INFO, unsafe.Sizeof(info), unsafe.Pointer(&info))
+	return info, isRead
+}
+
 func (t tracee) accessRegisterSet(request int, set uintptr, data unsafe.Pointer, size int) (isDone bool) {
 	return t.accessData(request, set, unsafe.Pointer(&unix.Iovec{Base: (*byte)(data), Len: uint64(size)}))
 }

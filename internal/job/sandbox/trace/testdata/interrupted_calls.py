@@ -1,7 +1,8 @@
 """Interrupts blocked system calls with signals that the process ignores. Prints the cases whose result is wrong."""
-import ctypes, errno, fcntl, os, signal, socket, tempfile, threading, time, traceback
+import ctypes, errno, fcntl, os, signal, socket, tempfile, termios, threading, time, traceback
 
 libc = ctypes.CDLL(None, use_errno=True)
+PR_SET_CHILD_SUBREAPER = 36
 DATA = os.urandom(1 << 20)
 SEGMENTS = [DATA[:10], b'', DATA[10:300000], DATA[300000:300001], DATA[300001:]]
 
@@ -23,7 +24,7 @@ def wait_until_blocked(pid):
 
 
 def send_ignored_signals(pid):
-    for number in signal.SIGWINCH, signal.SIGURG, signal.SIGCONT:
+    for number in signal.SIGWINCH, signal.SIGURG, signal.SIGCONT, signal.SIGPIPE, signal.SIGXFSZ:
         os.kill(pid, number)
         time.sleep(0.002)
 
@@ -126,25 +127,90 @@ def check_handler(check):
     return check(lambda pid: (send_ignored_signals(pid), wait_until_blocked(pid), os.kill(pid, signal.SIGUSR1)))
 
 
-def check_threads():
-    """Other threads can take a SIGCHLD that has woken the writer, since they keep changing their signal masks."""
+def check_threads(start_interruptions, is_leader_masked=False):
+    """Other threads can take a signal that has woken the writer, since they keep changing their signal masks.
+
+    start_interruptions(pid, wait) starts children, which call wait first. The write is read once they have ended.
+    """
     def change_mask():
         mask = ctypes.create_string_buffer(b'\1', 128)
-        while not is_done:
+        while not counts:
             libc.sigprocmask(signal.SIG_BLOCK, mask, None)
             libc.sigprocmask(signal.SIG_UNBLOCK, mask, None)
 
-    is_done = False
-    read_end, write_end = os.pipe()
-    for index in range(40):
-        start_child(lambda: time.sleep(0.1 + index / 200))
-    start_child(lambda: (os.close(write_end), time.sleep(0.4), open(read_end, 'rb').read()) and 0)
-    threads = [threading.Thread(target=change_mask) for _ in range(2)]
-    for thread in threads:
-        thread.start()
-    count, is_done = os.write(write_end, DATA), True
+    def wait_until_full():
+        while fcntl.ioctl(read_end, termios.FIONREAD, bytes(4)) == bytes(4):
+            time.sleep(0.002)
+
+    def read_all():
+        os.close(write_end)
+        os.read(children_read_end, 1)
+        open(read_end, 'rb').read()
+
+    counts, (read_end, write_end), (children_read_end, children_write_end) = [], os.pipe(), os.pipe()
+    start_interruptions(os.getpid(), wait_until_full)
+    os.close(children_write_end)
+    start_child(read_all)
+    for _ in range(2):
+        threading.Thread(target=change_mask).start()
+    if is_leader_masked:
+        writer = threading.Thread(target=lambda: counts.append(os.write(write_end, DATA)))
+        writer.start()
+        signal.pthread_sigmask(signal.SIG_BLOCK, signal.valid_signals())
+        writer.join()
+    else:
+        counts.append(os.write(write_end, DATA))
     os.close(write_end)
-    return count == len(DATA)
+    return counts == [len(DATA)]
+
+
+def start_exits(_, wait):
+    for index in range(40):
+        start_child(lambda: (wait(), time.sleep(index / 200)) and 0)
+
+
+def start_signals(pid, wait, *numbers):
+    def send_signals():
+        wait()
+        for number in 40 * numbers:
+            os.kill(pid, number)
+            time.sleep(0.002)
+
+    start_child(send_signals)
+
+
+def start_stops(_, wait):
+    read_end, write_end = os.pipe()
+    child = start_child(lambda: (os.close(write_end), os.read(read_end, 1)) and 0)
+    start_signals(child, wait, signal.SIGSTOP, signal.SIGCONT)
+    os.close(write_end)
+
+
+def start_adoptions(_, wait):
+    """A subreaper gets SIGCHLD for each zombie that it inherits."""
+    def leave_zombie():
+        os.waitid(os.P_PID, start_child(lambda: 0), os.WEXITED | os.WNOWAIT)
+
+    def leave_zombies():
+        wait()
+        for _ in range(40):
+            os.waitpid(start_child(leave_zombie), 0)
+
+    libc.prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)
+    start_child(leave_zombies)
+
+
+def start_kills(pid, wait):
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    start_signals(pid, wait, signal.SIGWINCH, signal.SIGHUP, signal.SIGCHLD, signal.SIGPIPE, signal.SIGCONT)
+
+
+def check_closed_pipe():
+    """The remainder of a write whose reader has gone raises SIGPIPE again."""
+    read_end, write_end = os.pipe()
+    start_child(lambda: os.read(read_end, 1) and 0)
+    os.close(read_end)
+    return 0 < os.write(write_end, DATA) < len(DATA)
 
 
 def receive_segments(reader):
@@ -167,7 +233,12 @@ CASES = {
     'getrandom': lambda: check_timeout(lambda: len(os.getrandom(8 << 20)), 8 << 20),
     'epoll_wait': lambda: check_timeout(lambda: wait_for_epoll(100), 0),
     'sigtimedwait': lambda: check_timeout(wait_for_signal, (-1, errno.EAGAIN)),
-    'threads': check_threads,
+    'closed_pipe': check_closed_pipe,
+    'threads_and_exits': lambda: check_threads(start_exits),
+    'threads_and_stops': lambda: check_threads(start_stops),
+    'threads_and_adoptions': lambda: check_threads(start_adoptions),
+    'threads_and_kills': lambda: check_threads(start_kills),
+    'masked_leader_and_kills': lambda: check_threads(start_kills, is_leader_masked=True),
     # A handler still ends a call, also after an ignored signal.
     'handler_in_writev': lambda: check_handler(
         lambda interrupt: check_send(lambda fd: os.writev(fd, SEGMENTS), False, DATA[:65536], interrupt=interrupt)),
