@@ -115,7 +115,7 @@ func TestExistingObjectsFollowCopiesPerSite(t *testing.T) {
 	f.waitForCopies(map[string]int{"east": 2, "west": 2})
 
 	// Both copies that the plan keeps are corrupt, and nothing knows of that yet.
-	time.Sleep(2 * time.Second) // The scrub that follows a start has ended.
+	f.waitForFirstScrub()
 	for _, kept := range f.getBlob("key1").Copies[:2] {
 		f.corruptLargeCopy(kept, 100)
 	}

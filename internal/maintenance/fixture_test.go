@@ -203,6 +203,15 @@ func (f *fixture) listStorageNodes() (names []string) {
 	return names
 }
 
+// waitForFirstScrub returns once no scrub can find the damage that the test then causes. A pass saves its cursor at its end.
+func (f *fixture) waitForFirstScrub() {
+	f.waitUntil(func(c *assert.CollectT) {
+		for _, name := range f.listStorageNodes() {
+			assert.FileExists(c, filepath.Join(f.GetConfig(name).DataDirectory, "scrub-cursor"))
+		}
+	})
+}
+
 // restartAndCheckCopies collects garbage, restarts the storage nodes and checks every copy.
 func (f *fixture) restartAndCheckCopies() {
 	f.collectGarbage()

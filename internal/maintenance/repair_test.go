@@ -99,7 +99,7 @@ func TestNodeRecoversFromABadDisk(t *testing.T) {
 func TestReadRepairsTheDamageThatItMeets(t *testing.T) {
 	f := newFixture(t, nodetest.Options{}, maintenance.Config{})
 	f.waitForReconciliation()
-	time.Sleep(2 * time.Second) // The scrub that follows a start has ended.
+	f.waitForFirstScrub()
 	for index, key := range []string{"absent", "corrupt", "corrupt in different chunks"} {
 		f.putObject(key, generateBytes(index, largeSize))
 	}
@@ -121,6 +121,7 @@ func TestReadRepairsTheDamageThatItMeets(t *testing.T) {
 
 func TestParityRepairsABlobWhoseCopiesHaveTheSameBadSector(t *testing.T) {
 	f, data := newFixture(t, nodetest.Options{}, maintenance.Config{}), generateBytes(1, largeSize)
+	f.waitForFirstScrub()
 	f.putObject("key", data)
 	for _, stored := range f.getBlob("key").Copies {
 		f.corruptLargeCopy(stored, 100)
@@ -136,6 +137,7 @@ func TestParityRepairsABlobWhoseCopiesHaveTheSameBadSector(t *testing.T) {
 
 func TestBlobWithoutAGoodCopyIsAnErrorAndIsKept(t *testing.T) {
 	f := newFixture(t, nodetest.Options{}, maintenance.Config{})
+	f.waitForFirstScrub()
 	f.putObject("key", generateBytes(1, largeSize))
 	for _, stored := range f.getBlob("key").Copies {
 		f.corruptLargeCopy(stored, 100)
