@@ -7,6 +7,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/writtenfile"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -77,6 +78,9 @@ func (s *spool) moveToDisk() (err error) {
 func (s *spool) finish(mode os.FileMode) error {
 	if s.file == nil {
 		return nil
+	}
+	if mode&0o111 != 0 {
+		return errors.Join(s.file.Chmod(mode), writtenfile.Close(s.file))
 	}
 	return errors.Join(s.file.Chmod(mode), s.file.Close())
 }

@@ -160,6 +160,34 @@ func TestImageIsFetchedOnceAcrossJobsAndRestarts(t *testing.T) {
 	require.EqualValues(t, 1, image.fetchCount.Load())
 }
 
+// startForks keeps children between their fork and their execve until the test ends.
+func startForks(t *testing.T) {
+	var forks sync.WaitGroup
+	t.Cleanup(forks.Wait)
+	for range 4 {
+		forks.Go(func() {
+			for t.Context().Err() == nil {
+				_ = exec.Command("true").Run()
+			}
+		})
+	}
+}
+
+func TestForksDuringTheUnpackingDamageNoImage(t *testing.T) {
+	f := newFixture(t)
+	image := f.packImage("for name in {1..20}; do echo >$name; done; cp /bin/true z")
+	f.cache.config.MaxIdleBytes = 0
+	startForks(t)
+	for round := range 20 {
+		lease, release := f.acquireLease(image)
+		require.NoError(t, exec.Command(lease.Directory+"/z").Run())
+		require.NoError(t, lease.Verify(t.Context()))
+		require.EqualValues(t, round+1, image.fetchCount.Load())
+		release()
+		f.cache.evictTrees(time.Now(), 0)
+	}
+}
+
 var damageScripts = []string{
 	"touch -r lib/a/file ../time; echo DATA >lib/a/file; touch -r ../time lib/a/file", ": >lib/a/file", "rm bin/tool", "rm -r lib",
 	"chmod +x bin/tool", "echo >bin/extra", "ln -sfn /etc/group link", "mv lib/a lib/b", `rm -r "$PWD"`,

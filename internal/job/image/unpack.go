@@ -14,6 +14,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/imagefile"
+	"github.com/mobula-store/mobula/internal/job/writtenfile"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -163,7 +164,7 @@ func (u *unpacker) writeFile(entry *imagefile.Entry) (sum uint64, err error) {
 		return 0, err
 	}
 	file := os.NewFile(uintptr(descriptor), entry.Path)
-	defer func() { err = errors.Join(err, file.Close()) }()
+	defer func() { err = errors.Join(err, writtenfile.Close(file)) }()
 	for offset := int64(0); offset < entry.Size; offset += bufferBytes {
 		data := u.buffer[:min(bufferBytes, entry.Size-offset)]
 		if _, err := io.ReadFull(u.reader, data); err != nil {

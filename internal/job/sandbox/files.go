@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/writtenfile"
 )
 
 const (
@@ -186,10 +188,7 @@ func createMetacopy(dataPath, path string) error {
 func placeFile(directory string, file File, mode os.FileMode) error {
 	path := filepath.Join(directory, file.Name)
 	if file.Path == "" {
-		if err := os.WriteFile(path, file.Data, mode); err != nil {
-			return err
-		}
-		return os.Chmod(path, mode)
+		return createFile(path, bytes.NewReader(file.Data), mode)
 	}
 	err := unix.Linkat(unix.AT_FDCWD, file.Path, unix.AT_FDCWD, path, unix.AT_SYMLINK_FOLLOW)
 	if errors.Is(err, unix.EMLINK) {
@@ -208,12 +207,21 @@ func copyToSandbox(sourcePath, path string, mode os.FileMode) error {
 		return err
 	}
 	defer source.Close()
+	return createFile(path, source, mode)
+}
+
+// createFile gives the new file exactly mode, whatever the umask.
+func createFile(path string, source io.Reader, mode os.FileMode) error {
 	destination, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
 	if err != nil {
 		return err
 	}
+	closeFile := (*os.File).Close
+	if mode&0o111 != 0 {
+		closeFile = writtenfile.Close
+	}
 	_, err = io.Copy(destination, source)
-	return errors.Join(err, destination.Chmod(mode), destination.Close())
+	return errors.Join(err, destination.Chmod(mode), closeFile(destination))
 }
 
 // grantAccess extends a linked file's permissions to tasks, and to no other user of the machine.
