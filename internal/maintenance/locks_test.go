@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
@@ -78,4 +79,64 @@ func TestRestoreKeepsTheDefaultRetentionThatAGatewayKnows(t *testing.T) {
 	_, actual, err := f.client.GetObjectLock(f.ctx, bucketName)
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
+}
+
+// Each check of a shard begins with a query of its replicas' clocks. The hold is set during the first of those calls,
+// then during the second, and so on, until a rollback is applied.
+func TestRollbackKeepsEachLockThatIsConfirmedDuringIt(t *testing.T) {
+	var remainingCallCount atomic.Int64
+	var setHold func()
+	getTime := func() time.Time {
+		if remainingCallCount.Add(-1) == 0 {
+			setHold()
+		}
+		return time.Now()
+	}
+	f := newFixture(t, nodetest.Options{ShardCount: 2}, maintenance.Config{Disabled: true, GetTime: getTime})
+	f.enableLock(t, nil)
+	key, directory := "key", t.TempDir()
+	for f.objects.Metadata.ComputeShard(f.bucket.Id, key) != 0 {
+		key += "x"
+	}
+	f.putObject(key, []byte("data"))
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	changeHold := func(state metadatapb.LegalHold) error {
+		_, err := f.objects.SetLock(f.ctx, f.bucket, &metadatapb.SetLock{Key: key, Lock: &metadatapb.Lock{LegalHold: state}})
+		return err
+	}
+	results := make(chan error, 1)
+	setHold = func() { results <- changeHold(metadatapb.LegalHold_LEGAL_HOLD_ON) }
+	for callNumber := int64(1); ; callNumber++ {
+		remainingCallCount.Store(callNumber)
+		plan, err := f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+		if remainingCallCount.Swap(-1) <= 0 && <-results == nil {
+			f.waitUntil(func(c *assert.CollectT) {
+				lock, err := f.client.GetVersionLock(f.ctx, bucketName, key, "")
+				require.NoError(c, err)
+				require.True(c, lock.HasLegalHold, "the hold that was confirmed during call %d is lost", callNumber)
+			})
+		}
+		// No fence outlasts a rollback, whether that was applied or refused.
+		f.waitUntil(func(c *assert.CollectT) { require.NoError(c, changeHold(metadatapb.LegalHold_LEGAL_HOLD_OFF)) })
+		if err == nil && plan.Applied {
+			return
+		}
+		require.Less(t, callNumber, int64(100), "no rollback is applied: %v, %v", err, plan)
+	}
+}
+
+func TestRestoreWithoutABackupEndsAnInterruptedRollback(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.enableLock(t, nil)
+	f.putObject("key", []byte("data"))
+	fence := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_AddLockFence{AddLockFence: 1}}
+	require.NoError(t, f.objects.Metadata.ChangeRecovery(f.ctx, 0, fence))
+	hold := &metadatapb.SetLock{Key: "key", Lock: &metadatapb.Lock{LegalHold: metadatapb.LegalHold_LEGAL_HOLD_ON}}
+	_, err := f.objects.SetLock(f.ctx, f.bucket, hold)
+	require.ErrorContains(t, err, "admin restore --yes")
+
+	f.restoreMetadata()
+	_, err = f.objects.SetLock(f.ctx, f.bucket, hold)
+	require.NoError(t, err)
 }

@@ -48,7 +48,16 @@ var (
 	errClientClosed    = rpc.Errorf(rpc.NotReady, "metadata client is closed")
 )
 
+// ErrLocksPending is the answer to a lock fence that is set, but that earlier mutations can still pass.
+var ErrLocksPending = rpc.Errorf(rpc.NotReady, "a write to a bucket with Object Lock has yet to execute")
+
+var errLocksFenced = rpc.Errorf(rpc.NotReady,
+	"buckets' settings, and the buckets that have Object Lock, are read-only during a rollback to a backup; "+
+		"if it was interrupted, repeat it, or end it with 'mobula admin restore --yes'")
+
 var errorsByCode = map[metadatapb.Code]error{
+	metadatapb.Code_CODE_LOCKS_FENCED:        errLocksFenced,
+	metadatapb.Code_CODE_LOCKS_PENDING:       ErrLocksPending,
 	metadatapb.Code_CODE_STALE_BUCKET:        ErrStaleBucket,
 	metadatapb.Code_CODE_STALE_PLACEMENT:     ErrStalePlacement,
 	metadatapb.Code_CODE_LATE:                errLate,

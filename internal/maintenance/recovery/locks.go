@@ -1,11 +1,16 @@
 package recovery
 
 // A restore continues from the newest running replica, unless the operator rolls a shard back to a backup. So only
-// a rollback can undo a lock that a running node knows, and it is refused then.
+// a rollback can undo a lock that a running node knows, and it is refused then. The check that decides follows a fence
+// in each shard's log, which refuses new locks until the backup has replaced that log. The fence has no timeout, because
+// an installed backup can supersede the other replicas at any later time. See journal/object-lock.md.
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
@@ -15,33 +20,120 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// checkLocks adds a problem to the plan if its backups would replace a replica that has a later lock.
-func (s *Service) checkLocks(ctx context.Context, r *restoration, backup *api.Backup) {
-	var buckets []*clusterpb.Bucket
-	for _, bucket := range s.member.CollectKnownMap(ctx).ListBuckets() {
+func listLockBuckets(clusterMap *cluster.Map) (buckets []*clusterpb.Bucket) {
+	for _, bucket := range clusterMap.ListBuckets() {
 		if bucket.ObjectLock != nil {
 			buckets = append(buckets, bucket)
 		}
 	}
-	for shardID := range r.GetShardCount() {
+	return buckets
+}
+
+// listNewerShards returns the shards that have a replica which is not older than backup.
+func listNewerShards(v topology.View, backup *api.Backup) (shardIDs []uint32) {
+	for shardID := range v.GetShardCount() {
 		group := cluster.GetShardGroup(shardID)
-		source, _, err := chooseRestoreSource(r.View, group)
-		if err != nil || len(buckets) == 0 || isBehindBackup(source, backup.Groups[group]) {
-			continue
+		if source, _, err := chooseRestoreSource(v, group); err == nil && !isBehindBackup(source, backup.Groups[group]) {
+			shardIDs = append(shardIDs, shardID)
 		}
-		if r.FindLeader(group) == nil {
+	}
+	return shardIDs
+}
+
+// checkLocks fails if backup would replace a replica that has a later lock.
+func (s *Service) checkLocks(ctx context.Context, v topology.View, backup *api.Backup) error {
+	buckets := listLockBuckets(s.member.CollectKnownMap(ctx))
+	if len(buckets) == 0 {
+		return nil
+	}
+	for _, shardID := range listNewerShards(v, backup) {
+		group := cluster.GetShardGroup(shardID)
+		source, _, err := chooseRestoreSource(v, group)
+		if v.FindLeader(group) == nil {
 			err = fmt.Errorf("%s is not older than the backup and has no leader, so its locks cannot be read; "+
 				"restore it without --accept-data-loss first", topology.FormatGroup(group))
-		} else {
+		} else if err == nil {
 			err = s.findLaterLock(ctx, shardID, buckets, computeSharedIndex(source, backup.Groups[group]))
 		}
 		if err != nil {
-			topology.AppendFormatted(&r.plan.Problems, "a rollback must not undo Object Lock: %v", err)
-			return
+			return rpc.Errorf(rpc.Conflict, "a rollback must not undo Object Lock: %v", err)
 		}
 	}
+	return nil
+}
+
+// lockFence is the fence of one attempt of a rollback.
+type lockFence struct {
+	id uint64
+	// sentShards may have the fence. fencedShards have it, and add no further lock.
+	sentShards, fencedShards []uint32
+}
+
+// fenceLocks tolerates a shard that does not answer, since only a cluster with Object Lock needs the fence.
+func (s *Service) fenceLocks(ctx context.Context, v topology.View, backup *api.Backup) *lockFence {
+	fence := &lockFence{id: rand.Uint64()}
+	fence.sentShards = slices.DeleteFunc(listNewerShards(v, backup),
+		func(shardID uint32) bool { return v.FindLeader(cluster.GetShardGroup(shardID)) == nil })
+	change := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_AddLockFence{AddLockFence: fence.id}}
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	defer cancel()
+	for _, shardID := range fence.sentShards {
+		err := s.objects.Metadata.ChangeRecovery(ctx, shardID, change)
+		for errors.Is(err, metadata.ErrLocksPending) && wait.Sleep(ctx, settlingInterval) == nil {
+			err = s.objects.Metadata.ChangeRecovery(ctx, shardID, change)
+		}
+		if err == nil {
+			fence.fencedShards = append(fence.fencedShards, shardID)
+		}
+	}
+	return fence
+}
+
+// checkCoverage fails if a shard of v can have added a lock since the check.
+func (f *lockFence) checkCoverage(v topology.View, knownMap *cluster.Map, backup *api.Backup) error {
+	for _, shardID := range listNewerShards(v, backup) {
+		if !slices.Contains(f.fencedShards, shardID) && len(listLockBuckets(knownMap)) > 0 {
+			return rpc.Errorf(rpc.Conflict, "a rollback must not undo Object Lock: %s has not stopped adding locks; "+
+				"repeat the restore", topology.FormatGroup(cluster.GetShardGroup(shardID)))
+		}
+	}
+	return nil
+}
+
+// removeLockFence outlasts ctx and a suspension of the replicas.
+func (s *Service) removeLockFence(ctx context.Context, id uint64, shardIDs ...uint32) (err error) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*object.RequestTimeout)
+	defer cancel()
+	change := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_RemoveLockFence{RemoveLockFence: id}}
+	for _, shardID := range shardIDs {
+		err = errors.Join(err, s.objects.Metadata.ChangeRecovery(ctx, shardID, change))
+	}
+	return err
+}
+
+// planFenceRemoval adds to r the fences that an interrupted rollback has left in the shards that serve.
+func (s *Service) planFenceRemoval(ctx context.Context, r *restoration) (silentHosts []string) {
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	defer cancel()
+	for shardID := range r.GetShardCount() {
+		group := cluster.GetShardGroup(shardID)
+		if slices.Contains(r.groups, group) || r.FindLeader(group) == nil {
+			continue
+		}
+		if state, _ := s.objects.Metadata.GetRecoveryState(ctx, shardID); len(state.GetLockFences()) > 0 {
+			r.lockFences[shardID] = state.LockFences
+			// A host that does not answer may have installed the backup.
+			silentHosts = append(silentHosts, r.ListSilentHosts(group)...)
+			topology.AppendFormatted(&r.plan.Actions, "end the interrupted rollback of %s; no rollback may be running",
+				topology.FormatGroup(group))
+		}
+	}
+	return silentHosts
 }
 
 // computeSharedIndex returns an index up to which the backup has all of replica's locks. Indexes of two epochs are

@@ -3,6 +3,7 @@ package recovery
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -54,7 +55,19 @@ func (s *Service) IsControlGroupLost(ctx context.Context) bool {
 // no copy.
 func (s *Service) RestoreMetadata(ctx context.Context, request *api.ChangeRequest) (*api.ChangePlan, error) {
 	r := s.planRestore(ctx, request, nil)
-	return topology.FinishPlan(r.plan, request, func() error { return s.restoreGroups(ctx, r, nil) })
+	return topology.FinishPlan(r.plan, request, func() error {
+		for shardID, ids := range r.lockFences {
+			for _, id := range ids {
+				if err := s.removeLockFence(ctx, id, shardID); err != nil {
+					return err
+				}
+			}
+		}
+		if len(r.groups) == 0 {
+			return nil
+		}
+		return s.restoreGroups(ctx, r, nil)
+	})
 }
 
 // RestoreBackup is RestoreMetadata, except that a group continues from the backup unless it has a newer replica.
@@ -101,6 +114,10 @@ type restoration struct {
 	plan    *api.ChangePlan
 	groups  []consensus.GroupID
 	uploads []api.BackupGroup
+	// isRollback is set if groups that serve return to the backup too.
+	isRollback bool
+	// lockFences has the fences to remove from each shard.
+	lockFences map[uint32][]uint64
 }
 
 // readSettledView gives replicas that have just started the time to elect a leader, or to learn that they have lost
@@ -134,13 +151,14 @@ func hasOutdatedTopology(v topology.View) bool {
 // planRestore takes a nil backup if there is none.
 func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, backup *api.Backup) *restoration {
 	v, undecided := s.readSettledView(ctx)
-	r, plan := &restoration{View: v, uploads: []api.BackupGroup{}}, topology.NewPlan()
+	r, plan := &restoration{View: v, uploads: []api.BackupGroup{}, lockFences: map[uint32][]uint64{}}, topology.NewPlan()
 	r.plan = plan
 	if hasOutdatedTopology(v) {
 		topology.AppendFormatted(&plan.Problems,
 			"this gateway does not know the current location of the replicas yet; repeat the restore")
 	}
 	isRollback := backup != nil && request.AcceptDataLoss
+	r.isRollback = isRollback
 	var silentHosts []string
 	for _, group := range v.ListGroups() {
 		if _, isLost := v.DescribeStop(group); !isLost && !isRollback {
@@ -170,8 +188,12 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 			"no running gateway has a copy of the cluster map, so keys and grants that were revoked after the "+
 				"backup are listed again, and lifecycle rules are disabled; start a gateway that has kept its data directory")
 	}
-	if isRollback {
-		s.checkLocks(ctx, r, backup)
+	if backup == nil {
+		silentHosts = append(silentHosts, s.planFenceRemoval(ctx, r)...)
+	} else if isRollback {
+		if err := s.checkLocks(ctx, v, backup); err != nil {
+			topology.AppendFormatted(&plan.Problems, "%v", err)
+		}
 	}
 	if slices.Contains(r.groups, cluster.ControlGroup) {
 		plan.Warnings = append(plan.Warnings, topology.SuspensionWarning)
@@ -181,9 +203,9 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 			"these groups have no leader and are not known to have lost metadata, so they stay as they are: %s",
 			topology.FormatNames(undecided))
 	}
-	if len(r.groups) == 0 {
+	if len(r.groups)+len(r.lockFences) == 0 {
 		topology.AppendFormatted(&plan.Problems, "no Raft group has lost metadata")
-	} else {
+	} else if len(r.groups) > 0 {
 		topology.AppendFormatted(&plan.Warnings,
 			"later writes and deletes are undone; their bytes stay on the storage nodes, for 'mobula admin salvage'. "+
 				"If the current metadata disks still exist, start the nodes on them instead")
@@ -266,19 +288,40 @@ func (s *Service) endJobsOfOtherShards(ctx context.Context, r *restoration) {
 	}
 }
 
-func (s *Service) buildRestoreAmendment(ctx context.Context, r *restoration) (*clusterpb.BackupAmendment, error) {
-	amendment, err := s.member.NewAmendment(ctx)
-	if err != nil {
-		return nil, err
+// suspendGroups returns the final state of the groups that r replaces, and the latest map that a gateway then knows.
+func (s *Service) suspendGroups(ctx context.Context, r *restoration, backup *api.Backup,
+) (v topology.View, knownMap *cluster.Map, err error) {
+	var fence *lockFence
+	if r.isRollback {
+		fence = s.fenceLocks(ctx, r.View, backup)
+		defer func() {
+			if err != nil {
+				err = errors.Join(err, s.removeLockFence(ctx, fence.id, fence.sentShards...))
+			}
+		}()
+		// Another gateway may just have enabled Object Lock. Without a control group, the gateways offer their maps.
+		if _, isLost := r.DescribeStop(cluster.ControlGroup); !isLost && r.FindLeader(cluster.ControlGroup) != nil {
+			stepCtx, cancel := object.WithStepTimeout(ctx)
+			defer cancel()
+			if _, err := s.member.RefreshMap(stepCtx); err != nil {
+				return v, nil, err
+			}
+		}
+		if err := s.checkLocks(ctx, r.View, backup); err != nil {
+			return v, nil, err
+		}
 	}
-	amendment.Known, amendment.NeedsSalvage = r.MergeKnownRows(s.member.CollectKnownMap(ctx)), true
-	amendment.KeepsLaterBuckets = len(r.uploads) < len(r.ListGroups())
-	return amendment, nil
+	s.endJobsOfOtherShards(ctx, r)
+	v = topology.ReadView(ctx, s.member, r.Map, r.groups)
+	if knownMap = s.member.CollectKnownMap(ctx); r.isRollback {
+		err = fence.checkCoverage(v, knownMap, backup)
+	}
+	return v, knownMap, err
 }
 
 // restoreGroups takes a nil backup if there is none.
 func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api.Backup) error {
-	amendment, err := s.buildRestoreAmendment(ctx, r)
+	amendment, err := s.member.NewAmendment(ctx)
 	if err != nil {
 		return err
 	}
@@ -289,6 +332,12 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 			return err
 		}
 	}
+	v, knownMap, err := s.suspendGroups(ctx, r, backup)
+	if err != nil {
+		return err
+	}
+	amendment.Known, amendment.NeedsSalvage = r.MergeKnownRows(knownMap), true
+	amendment.KeepsLaterBuckets = len(r.uploads) < len(r.ListGroups())
 	amendmentCommand, err := cluster.EncodeAmendmentCommand(amendment)
 	if err != nil {
 		return err
@@ -297,8 +346,6 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 	if err != nil {
 		return err
 	}
-	s.endJobsOfOtherShards(ctx, r)
-	v := topology.ReadView(ctx, s.member, r.Map, r.groups)
 	var promotions errgroup.Group
 	for _, group := range r.groups {
 		promotions.Go(func() error {

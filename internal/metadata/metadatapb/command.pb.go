@@ -93,6 +93,10 @@ const (
 	Code_CODE_LATE Code = 70
 	// The key is reserved for a job's file.
 	Code_CODE_KEY_RESERVED Code = 110
+	// The mutation may add a lock during a rollback.
+	Code_CODE_LOCKS_FENCED Code = 590
+	// The lock fence is set, and an earlier mutation that may add a lock has yet to execute.
+	Code_CODE_LOCKS_PENDING Code = 591
 	// The mutation waits in the shard for the end of a hold.
 	Code_CODE_DEFERRED Code = 4
 	// These codes say nothing of an earlier delivery of the mutation.
@@ -144,6 +148,8 @@ var (
 		40:  "CODE_STALE_PLACEMENT",
 		70:  "CODE_LATE",
 		110: "CODE_KEY_RESERVED",
+		590: "CODE_LOCKS_FENCED",
+		591: "CODE_LOCKS_PENDING",
 		4:   "CODE_DEFERRED",
 		5:   "CODE_SEQUENCE_CLOSED",
 		6:   "CODE_WRITER_EXPIRED",
@@ -180,6 +186,8 @@ var (
 		"CODE_STALE_PLACEMENT":     40,
 		"CODE_LATE":                70,
 		"CODE_KEY_RESERVED":        110,
+		"CODE_LOCKS_FENCED":        590,
+		"CODE_LOCKS_PENDING":       591,
 		"CODE_DEFERRED":            4,
 		"CODE_SEQUENCE_CLOSED":     5,
 		"CODE_WRITER_EXPIRED":      6,
@@ -4123,7 +4131,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
 	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
 	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\x8d\x06\n" +
+	"\x12VERDICT_END_REPAIR\x10\x03*\xbe\x06\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -4131,7 +4139,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0fCODE_OVERLOADED\x10\x03\x12\x18\n" +
 	"\x14CODE_STALE_PLACEMENT\x10(\x12\r\n" +
 	"\tCODE_LATE\x10F\x12\x15\n" +
-	"\x11CODE_KEY_RESERVED\x10n\x12\x11\n" +
+	"\x11CODE_KEY_RESERVED\x10n\x12\x16\n" +
+	"\x11CODE_LOCKS_FENCED\x10\xce\x04\x12\x17\n" +
+	"\x12CODE_LOCKS_PENDING\x10\xcf\x04\x12\x11\n" +
 	"\rCODE_DEFERRED\x10\x04\x12\x18\n" +
 	"\x14CODE_SEQUENCE_CLOSED\x10\x05\x12\x17\n" +
 	"\x13CODE_WRITER_EXPIRED\x10\x06\x12\x18\n" +

@@ -37,8 +37,10 @@ type RecoveryState struct {
 	RestoreCount uint64 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// Set in answers only: the staged writes that a restore has left undecided.
 	RestoredWrites []*RestoredWrite `protobuf:"bytes,5,rep,name=restored_writes,json=restoredWrites,proto3" json:"restored_writes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The IDs of the rollbacks that have begun and not ended. While there is one, the shard adds no lock.
+	LockFences    []uint64 `protobuf:"fixed64,6,rep,packed,name=lock_fences,json=lockFences,proto3" json:"lock_fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryState) Reset() {
@@ -102,6 +104,13 @@ func (x *RecoveryState) GetRestoreCount() uint64 {
 func (x *RecoveryState) GetRestoredWrites() []*RestoredWrite {
 	if x != nil {
 		return x.RestoredWrites
+	}
+	return nil
+}
+
+func (x *RecoveryState) GetLockFences() []uint64 {
+	if x != nil {
+		return x.LockFences
 	}
 	return nil
 }
@@ -402,6 +411,8 @@ type RecoveryChange struct {
 	//	*RecoveryChange_EndJobs
 	//	*RecoveryChange_RecordCheck
 	//	*RecoveryChange_AbortRestoredWrite
+	//	*RecoveryChange_AddLockFence
+	//	*RecoveryChange_RemoveLockFence
 	Operation     isRecoveryChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -516,6 +527,24 @@ func (x *RecoveryChange) GetAbortRestoredWrite() *blobpb.Blob {
 	return nil
 }
 
+func (x *RecoveryChange) GetAddLockFence() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*RecoveryChange_AddLockFence); ok {
+			return x.AddLockFence
+		}
+	}
+	return 0
+}
+
+func (x *RecoveryChange) GetRemoveLockFence() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*RecoveryChange_RemoveLockFence); ok {
+			return x.RemoveLockFence
+		}
+	}
+	return 0
+}
+
 type isRecoveryChange_Operation interface {
 	isRecoveryChange_Operation()
 }
@@ -556,6 +585,15 @@ type RecoveryChange_AbortRestoredWrite struct {
 	AbortRestoredWrite *blobpb.Blob `protobuf:"bytes,8,opt,name=abort_restored_write,json=abortRestoredWrite,proto3,oneof"`
 }
 
+type RecoveryChange_AddLockFence struct {
+	// Elements of RecoveryState.lock_fences.
+	AddLockFence uint64 `protobuf:"fixed64,9,opt,name=add_lock_fence,json=addLockFence,proto3,oneof"`
+}
+
+type RecoveryChange_RemoveLockFence struct {
+	RemoveLockFence uint64 `protobuf:"fixed64,10,opt,name=remove_lock_fence,json=removeLockFence,proto3,oneof"`
+}
+
 func (*RecoveryChange_BeginBackup) isRecoveryChange_Operation() {}
 
 func (*RecoveryChange_SetBackupIndex) isRecoveryChange_Operation() {}
@@ -572,17 +610,23 @@ func (*RecoveryChange_RecordCheck) isRecoveryChange_Operation() {}
 
 func (*RecoveryChange_AbortRestoredWrite) isRecoveryChange_Operation() {}
 
+func (*RecoveryChange_AddLockFence) isRecoveryChange_Operation() {}
+
+func (*RecoveryChange_RemoveLockFence) isRecoveryChange_Operation() {}
+
 var File_internal_metadata_metadatapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/metadatapb/recovery.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\"\xa5\x02\n" +
+	"+internal/metadata/metadatapb/recovery.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\"\xc6\x02\n" +
 	"\rRecoveryState\x121\n" +
 	"\abackups\x18\x01 \x03(\v2\x17.mobula.metadata.BackupR\abackups\x12>\n" +
 	"\x1bobsolete_intermediate_index\x18\x02 \x01(\x04R\x19obsoleteIntermediateIndex\x123\n" +
 	"\x05check\x18\x03 \x01(\v2\x1d.mobula.metadata.RestoreCheckR\x05check\x12#\n" +
 	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\x12G\n" +
-	"\x0frestored_writes\x18\x05 \x03(\v2\x1e.mobula.metadata.RestoredWriteR\x0erestoredWrites\"e\n" +
+	"\x0frestored_writes\x18\x05 \x03(\v2\x1e.mobula.metadata.RestoredWriteR\x0erestoredWrites\x12\x1f\n" +
+	"\vlock_fences\x18\x06 \x03(\x06R\n" +
+	"lockFences\"e\n" +
 	"\rRestoredWrite\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
@@ -609,7 +653,7 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"is_scanned\x18\x02 \x01(\bR\tisScanned\x12)\n" +
 	"\x10unreadable_count\x18\x03 \x01(\x03R\x0funreadableCount\x123\n" +
-	"\x15underreplicated_count\x18\x04 \x01(\x03R\x14underreplicatedCount\"\xc9\x03\n" +
+	"\x15underreplicated_count\x18\x04 \x01(\x03R\x14underreplicatedCount\"\x9f\x04\n" +
 	"\x0eRecoveryChange\x12<\n" +
 	"\fbegin_backup\x18\x01 \x01(\v2\x17.mobula.metadata.BackupH\x00R\vbeginBackup\x12C\n" +
 	"\x10set_backup_index\x18\x02 \x01(\v2\x17.mobula.metadata.BackupH\x00R\x0esetBackupIndex\x12%\n" +
@@ -618,7 +662,10 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\x13end_backup_at_limit\x18\x05 \x01(\x06H\x00R\x10endBackupAtLimit\x12\x1b\n" +
 	"\bend_jobs\x18\x06 \x01(\bH\x00R\aendJobs\x12B\n" +
 	"\frecord_check\x18\a \x01(\v2\x1d.mobula.metadata.RestoreCheckH\x00R\vrecordCheck\x12E\n" +
-	"\x14abort_restored_write\x18\b \x01(\v2\x11.mobula.blob.BlobH\x00R\x12abortRestoredWriteB\v\n" +
+	"\x14abort_restored_write\x18\b \x01(\v2\x11.mobula.blob.BlobH\x00R\x12abortRestoredWrite\x12&\n" +
+	"\x0eadd_lock_fence\x18\t \x01(\x06H\x00R\faddLockFence\x12,\n" +
+	"\x11remove_lock_fence\x18\n" +
+	" \x01(\x06H\x00R\x0fremoveLockFenceB\v\n" +
 	"\toperationB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
@@ -675,6 +722,8 @@ func file_internal_metadata_metadatapb_recovery_proto_init() {
 		(*RecoveryChange_EndJobs)(nil),
 		(*RecoveryChange_RecordCheck)(nil),
 		(*RecoveryChange_AbortRestoredWrite)(nil),
+		(*RecoveryChange_AddLockFence)(nil),
+		(*RecoveryChange_RemoveLockFence)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -76,6 +76,10 @@ func (m *Machine) changeRecovery(change *metadatapb.RecoveryChange) *metadatapb.
 		recordRestoreCheck(state, operation.RecordCheck)
 	case *metadatapb.RecoveryChange_AbortRestoredWrite:
 		m.abortRestoredWrite(operation.AbortRestoredWrite)
+	case *metadatapb.RecoveryChange_AddLockFence:
+		return m.addLockFence(state, operation.AddLockFence)
+	case *metadatapb.RecoveryChange_RemoveLockFence:
+		state.LockFences = slices.DeleteFunc(state.LockFences, func(id uint64) bool { return id == operation.RemoveLockFence })
 	}
 	return nil
 }

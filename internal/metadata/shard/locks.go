@@ -6,6 +6,7 @@ package shard
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -122,4 +123,24 @@ func (m *Machine) changesLock(bucketID uint64, request *metadatapb.SetLock) bool
 	version := m.findVersion(bucketID, request.Key, request.VersionId)
 	merged, _ := mergeLock(version.GetLock(), request.Lock)
 	return version != nil && !proto.Equal(merged, version.Lock)
+}
+
+// mayAddLock includes the fence of a bucket's generation, which confirms a new default retention.
+func mayAddLock(mutation *metadatapb.Mutation) bool {
+	return mutation.Bucket.GetObjectLock() != nil || mutation.GetSetLock() != nil || mutation.GetFenceBucket() != nil
+}
+
+// addLockFence refuses each later mutation that may add a lock. It succeeds once the earlier ones have executed.
+func (m *Machine) addLockFence(state *metadatapb.RecoveryState, id uint64) *metadatapb.Outcome {
+	if !slices.Contains(state.LockFences, id) {
+		state.LockFences = append(state.LockFences, id)
+	}
+	isPending := slices.ContainsFunc(m.pending.writes, func(write *pendingWrite) bool { return mayAddLock(write.Mutation) })
+	for _, deferred := range m.deferred {
+		isPending = isPending || mayAddLock(deferred.mutation)
+	}
+	if isPending {
+		return newOutcome(metadatapb.Code_CODE_LOCKS_PENDING)
+	}
+	return nil
 }

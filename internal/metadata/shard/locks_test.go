@@ -154,3 +154,35 @@ func TestExpirySparesAVersionThatWasWrittenAfterTheScan(t *testing.T) {
 	require.Equal(t, metadatapb.Code_CODE_OK, expire(f.findVersion("")))
 	require.Nil(t, f.findVersion(""))
 }
+
+func TestLockFenceWaitsForAStagedLockAndRefusesLaterOnes(t *testing.T) {
+	f := newAttemptFixture(t)
+	sendLockedPut := func(incarnations ...uint64) metadatapb.Code {
+		put := newPut(f.sequence+1, "key")
+		put.GetPutObject().Incarnations = incarnations
+		put.Bucket = &metadatapb.BucketRef{Id: testBucketID, Generation: 1}
+		put.Bucket.ObjectLock = &clusterpb.ObjectLock{Mode: compliance, Days: 1}
+		return f.sendMutation(nil, put).GetCode()
+	}
+	sendChange := func(change *metadatapb.RecoveryChange) metadatapb.Code {
+		operation := &metadatapb.Mutation_ChangeRecovery{ChangeRecovery: change}
+		return f.sendMutation(nil, &metadatapb.Mutation{Operation: operation}).GetCode()
+	}
+	addFence := func(id uint64) metadatapb.Code {
+		return sendChange(&metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_AddLockFence{AddLockFence: id}})
+	}
+	sendLockedPut(1, 1)
+	stagedSequence := f.sequence
+	assert.Equal(t, metadatapb.Code_CODE_LOCKS_PENDING, addFence(1))
+	assert.Equal(t, metadatapb.Code_CODE_LOCKS_FENCED, sendLockedPut())
+	f.resolveStaged(stagedSequence, metadatapb.Verdict_VERDICT_FINALIZE)
+	assert.Equal(t, metadatapb.Code_CODE_OK, addFence(1))
+
+	addFence(2)
+	sendChange(&metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_RemoveLockFence{RemoveLockFence: 1}})
+	f.restartMachine()
+	assert.Equal(t, metadatapb.Code_CODE_LOCKS_FENCED, sendLockedPut(), "the fence of another rollback remains")
+	require.NoError(t, PrepareBackup(testShard, f.batch, &metadatapb.Backup{}, nil))
+	f.restartMachine()
+	assert.Equal(t, metadatapb.Code_CODE_OK, sendLockedPut(), "a backup that was taken during a rollback has no fence")
+}

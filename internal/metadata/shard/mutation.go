@@ -60,6 +60,9 @@ func (m *Machine) applyMutation(commandWriter uint64, isWriterRefused bool, enco
 	if m.isPlacementFenced(mutation) {
 		return newOutcome(metadatapb.Code_CODE_STALE_PLACEMENT)
 	}
+	if mayAddLock(mutation) && len(m.getRecovery(false).LockFences) > 0 {
+		return newOutcome(metadatapb.Code_CODE_LOCKS_FENCED)
+	}
 	if m.isLate(mutation) {
 		return newOutcome(metadatapb.Code_CODE_LATE)
 	}

@@ -65,6 +65,7 @@ func (m *Machine) restoreState(backup *metadatapb.Backup) {
 	m.dropWaitingMutations()
 	m.resolveRestoredWrites(backup)
 	m.endJobs()
+	m.getRecovery(true).LockFences = nil
 	m.getRecovery(true).Check = &metadatapb.RestoreCheck{Number: m.allocateNumber()}
 }
 
