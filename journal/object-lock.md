@@ -38,6 +38,16 @@ A restore continues from the newest running replica, and so loses no lock that a
 Copying the locks into the restored shard was the alternative to refusing it. That leaves a window without them, is lost if the gateway dies, and cannot keep a locked version that the backup lacks.
 The price of the refusal: a cluster that keeps writing under a default retention cannot be rolled back while its shards are healthy. The check scans the buckets that have Object Lock; its time at scale was not measured.
 
+The first version checked and then installed, so a lock that was confirmed in between was lost (N590). The test sets a hold at each step of the check in turn, and lost it in the last pass.
+
+| Option | Result |
+| --- | --- |
+| Suspend the replicas, and refuse if a log has grown since the check | Not built. Clock records and writes to other buckets would refuse most rollbacks. The suspension also ends after 15 s, and a node that crashes after its installation supersedes the others whenever it returns |
+| A fence with a timeout | Not built, for that second reason |
+| **A fence in each shard's log, without a timeout** | Chosen. It refuses every mutation that can add a lock or confirm a default retention, and succeeds once the held and staged ones have executed. The deciding scan follows it |
+
+The restored state has no fence, and a refusal removes its own. The cost: a third scan, and after a gateway's death in between, 503 for those mutations until the operator repeats or ends the rollback.
+
 ## Expiry
 
 `Expiration.Days` joined the existing pass. An index by date would cost every write a row; a scan of only the rules' prefixes costs other keys nothing.
