@@ -29,6 +29,8 @@ type Gate struct {
 	budget *Budget
 	// floorFactor scales the budget's minimum share.
 	floorFactor float64
+	// Work starts only while less than inFlightLimit of cost is in flight.
+	inFlightLimit float64
 
 	mutex sync.Mutex
 	// The rates are in cost per second. They and the balances are as of updateTime.
@@ -57,12 +59,15 @@ type waiter struct {
 }
 
 // NewGate returns the gate of one of the budget's replicas.
-func (b *Budget) NewGate() *Gate { return &Gate{budget: b, floorFactor: 1, updateTime: time.Now()} }
+func (b *Budget) NewGate() *Gate {
+	return &Gate{budget: b, floorFactor: 1, inFlightLimit: maxInFlightCost, updateTime: time.Now()}
+}
 
 // NewReconciliationGate returns a replica's gate for the scans that all storage nodes make after a restart. Those would
 // fill the queue of repairs and garbage collection in the other gate, and take its whole minimum share from busy users.
+// It runs one page at a time, because the cost of a page is known only afterwards.
 func (b *Budget) NewReconciliationGate() *Gate {
-	return &Gate{budget: b, floorFactor: reconciliationShare, updateTime: time.Now()}
+	return &Gate{budget: b, floorFactor: reconciliationShare, inFlightLimit: 1, updateTime: time.Now()}
 }
 
 // advanceTime adds the credit of the elapsed time. The caller holds mutex.
@@ -124,7 +129,7 @@ func (g *Gate) AddCost(class Class, cost int) {
 }
 
 func (g *Gate) hasCredit(class Class) bool {
-	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < maxInFlightCost)
+	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < g.inFlightLimit)
 }
 
 // chargeCost limits a debt to what the rate repays within MaxWait.

@@ -111,12 +111,15 @@ func (r *replica) acquireCredit(ctx context.Context, query *metadatapb.Query) (q
 // recordRun replaces the estimate by the rows of answer. A query that then waits for pending writes holds no credit, and pays for each further run.
 func (c *queryCredit) recordRun(query *metadatapb.Query, answer *metadatapb.Answer) {
 	if c.isMetered {
-		c.gate.AddCost(credit.Maintenance, computeQueryCost(query, countReadRows(query, answer))-int(c.work.Cost))
-		c.releaseWork()
+		c.releaseWork(computeQueryCost(query, countReadRows(query, answer)))
 	}
 }
 
-func (c *queryCredit) releaseWork() {
+// releaseWork charges a metered query rowCost instead of its estimate. One that has not run passes 0.
+func (c *queryCredit) releaseWork(rowCost int) {
+	if c.isMetered {
+		c.gate.AddCost(credit.Maintenance, rowCost-int(c.work.Cost))
+	}
 	c.gate.Release(c.work)
 	c.work = credit.Work{}
 }

@@ -60,7 +60,7 @@ func TestReconciliationsShareABoundedPartOfABusyHost(t *testing.T) {
 			if err == nil {
 				time.Sleep(rowCount * lookupRowDuration)
 				held.recordRun(query, answer)
-				held.releaseWork()
+				held.releaseWork(0)
 			}
 			return err
 		}
@@ -102,4 +102,17 @@ func TestReconciliationOutlastsRefusals(t *testing.T) {
 	ctx, cancel := context.WithCancel(f.ctx)
 	cancel()
 	require.Error(t, f.east.ScanOwnCopies(ctx, 0, pageTimeout, ignorePage))
+}
+
+func TestIdleReplicaRunsOneReconciliationAtATime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		local := &replica{reconciliationGate: credit.NewBudget(0).NewReconciliationGate()}
+		first, err := local.acquireCredit(t.Context(), newScanCopiesQuery(true))
+		require.NoError(t, err)
+		start := time.Now()
+		time.AfterFunc(credit.MaxWait/2, func() { first.releaseWork(0) })
+		_, err = local.acquireCredit(t.Context(), newScanCopiesQuery(true))
+		require.NoError(t, err)
+		require.Equal(t, credit.MaxWait/2, time.Since(start))
+	})
 }

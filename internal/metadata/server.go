@@ -250,7 +250,7 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 	if err != nil {
 		return nil, err
 	}
-	defer held.releaseWork()
+	defer held.releaseWork(0)
 	var answer *metadatapb.Answer
 	var published shard.Published
 	var blockers []*shard.Pending

@@ -47,6 +47,7 @@ The scrub after a start takes up to twenty times as long.
 | Before | 997, 1,887; 3,903 in 6 s |
 | Credit alone | 6,676, 250; 2,183 in 6 s |
 | With the scrub's share | 546, 577, 301, 782; 1,221 in 6 s |
+| And one page at a time for each replica, instead of six | 543 in 6 s |
 
 The p99 before the restart varied from 61 to 2,392 ms, so these runs do not show a factor of 1.5. Processes that share a core each claim the same spare CPU, and the rig overstates their credit.
 The cluster of 476 nodes was not run again.
