@@ -79,8 +79,9 @@ func (b *Budget) RecordPeerSpareRate(peerID uint32, spareRate int32) {
 	b.reports[peerID] = peerReport{spareRate, time.Now().Add(reportLifetime)}
 }
 
-// computeRate returns the cost per second for a gate that has recently admitted usageRate, and is guaranteed floorFactor times the minimum share.
-func (b *Budget) computeRate(now time.Time, usageRate, floorFactor float64) float64 {
+// computeRate returns the cost per second for a gate that has recently admitted usageRate. The factors
+// bound it, as multiples of the minimum share. The ceiling applies from the first call of RecordCPU.
+func (b *Budget) computeRate(now time.Time, usageRate, floorFactor, ceilingFactor float64) float64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	spareRate := b.computeSpareRate()
@@ -91,5 +92,10 @@ func (b *Budget) computeRate(now time.Time, usageRate, floorFactor float64) floa
 			spareRate = min(spareRate, report.spareRate)
 		}
 	}
-	return max(usageRate+float64(spareRate), floorFactor*b.minShare*cmp.Or(b.coreCount, 1)*costsPerCoreSecond/float64(b.replicaCount))
+	minRate := b.minShare * cmp.Or(b.coreCount, 1) * costsPerCoreSecond / float64(b.replicaCount)
+	rate := max(usageRate+float64(spareRate), floorFactor*minRate)
+	if b.coreCount == 0 {
+		return rate
+	}
+	return min(rate, ceilingFactor*minRate)
 }

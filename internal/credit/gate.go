@@ -27,8 +27,8 @@ var waitMicroseconds = counter.Get("credit_wait_us")
 // Gate admits the work of one replica. It is safe for concurrent use.
 type Gate struct {
 	budget *Budget
-	// floorFactor scales the budget's minimum share.
-	floorFactor float64
+	// The gate's rate stays between floorFactor and ceilingFactor times the budget's minimum share.
+	floorFactor, ceilingFactor float64
 	// Work starts only while less than inFlightLimit of cost is in flight.
 	inFlightLimit float64
 
@@ -60,14 +60,17 @@ type waiter struct {
 
 // NewGate returns the gate of one of the budget's replicas.
 func (b *Budget) NewGate() *Gate {
-	return &Gate{budget: b, floorFactor: 1, inFlightLimit: maxInFlightCost, updateTime: time.Now()}
+	return &Gate{budget: b, floorFactor: 1, ceilingFactor: math.Inf(1), inFlightLimit: maxInFlightCost, updateTime: time.Now()}
 }
 
 // NewReconciliationGate returns a replica's gate for the scans that all storage nodes make after a restart. Those would
 // fill the queue of repairs and garbage collection in the other gate, and take its whole minimum share from busy users.
-// It runs one page at a time, because the cost of a page is known only afterwards.
+// It runs one page at a time, because the cost of a page is known only afterwards, and never fills the host.
 func (b *Budget) NewReconciliationGate() *Gate {
-	return &Gate{budget: b, floorFactor: reconciliationShare, inFlightLimit: 1, updateTime: time.Now()}
+	return &Gate{
+		budget: b, floorFactor: reconciliationShare, ceilingFactor: 2 * reconciliationShare,
+		inFlightLimit: 1, updateTime: time.Now(),
+	}
 }
 
 // advanceTime adds the credit of the elapsed time. The caller holds mutex.
@@ -75,7 +78,7 @@ func (g *Gate) advanceTime() (now time.Time) {
 	now = time.Now()
 	elapsed := now.Sub(g.updateTime).Seconds()
 	g.usageRate *= math.Exp(-elapsed / usageWindow.Seconds())
-	g.rate, g.updateTime = g.budget.computeRate(now, g.usageRate, g.floorFactor), now
+	g.rate, g.updateTime = g.budget.computeRate(now, g.usageRate, g.floorFactor, g.ceilingFactor), now
 	for index := range g.levels {
 		g.levels[index].balance = min(g.levels[index].balance+g.rate*elapsed, maxBurstCost)
 	}

@@ -34,6 +34,9 @@ func (c *Client) ScanCopies(ctx context.Context, shardID uint32, node rpc.NodeID
 	return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetBlobs, visit)
 }
 
+// reconciliationPageRowCount bounds the time for which a page takes a core from users' requests to about 4 ms.
+const reconciliationPageRowCount = 256
+
 // ScanOwnCopies is ScanCopies for a reconciliation, which all storage nodes may start at once. It fails
 // if the shard does not answer for pageTimeout, and waits without a limit while the shard has no credit for it.
 func (c *Client) ScanOwnCopies(ctx context.Context, shardID uint32, pageTimeout time.Duration, visit func(page []*metadatapb.BlobRecord) error) error {
@@ -42,7 +45,7 @@ func (c *Client) ScanOwnCopies(ctx context.Context, shardID uint32, pageTimeout 
 	return visitPages(ctx, visit, func(ctx context.Context) ([]*metadatapb.BlobRecord, bool, error) {
 		for {
 			pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
-			answer, err := c.fetchPage(pageCtx, p, 0)
+			answer, err := c.fetchPage(pageCtx, p, reconciliationPageRowCount)
 			cancel()
 			if rpc.GetCode(err) != rpc.Overloaded || ctx.Err() != nil {
 				return answer.GetBlobs(), !p.exhausted, err

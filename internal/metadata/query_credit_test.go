@@ -44,14 +44,20 @@ func TestFirstPageOfMaintenanceTakesCredit(t *testing.T) {
 	}
 }
 
-// 476 storage nodes each scan one page of a replica on a host with no spare CPU.
 func TestReconciliationsShareABoundedPartOfABusyHost(t *testing.T) {
+	checkReconciliationShare(t, 1, 0.05)
+}
+
+func TestReconciliationsDoNotFillAnIdleHost(t *testing.T) { checkReconciliationShare(t, 0, 0.1) }
+
+// checkReconciliationShare lets 476 storage nodes each scan one page of a replica.
+func checkReconciliationShare(t *testing.T, utilization, expectedShare float64) {
 	const nodeCount, rowCount, coreCount, replicaCount = 476, 500, 4, 11
 	synctest.Test(t, func(t *testing.T) {
 		budget := credit.NewBudget(0)
 		budget.SetReplicaCount(replicaCount)
 		for range 10 {
-			budget.RecordCPU(coreCount, 1)
+			budget.RecordCPU(coreCount, utilization)
 		}
 		local := &replica{gate: budget.NewGate(), reconciliationGate: budget.NewReconciliationGate()}
 		answer := &metadatapb.Answer{Blobs: make([]*metadatapb.BlobRecord, rowCount)}
@@ -75,13 +81,13 @@ func TestReconciliationsShareABoundedPartOfABusyHost(t *testing.T) {
 			})
 		}
 		time.Sleep(2 * credit.MaxWait)
-		require.Less(t, finishedCount.Load(), int64(nodeCount/20), "the scans have started without credit")
+		require.Less(t, finishedCount.Load(), int64(nodeCount*expectedShare), "the scans have started without credit")
 		repairStart := time.Now()
 		require.NoError(t, runScan(newScanCopiesQuery(false)))
 		require.Equal(t, rowCount*lookupRowDuration, time.Since(repairStart), "a repair has waited behind the reconciliations")
 		scans.Wait()
 		cpuShare := (nodeCount * rowCount * lookupRowDuration * replicaCount).Seconds() / time.Since(start).Seconds() / coreCount
-		require.InDelta(t, 0.05, cpuShare, 0.005)
+		require.InDelta(t, expectedShare, cpuShare, 0.005)
 	})
 }
 

@@ -35,7 +35,10 @@ After 476 storage nodes restarted together, the write p99 was 6 s for half a min
 | All jobs, for cleanup; sums of publications | From the second page. They took none |
 | Buckets' counters; active jobs | The counters from the second page, the jobs none: users wait for them |
 
-**Cost.** On a host above 75%, a replica serves reconciliations about 1,100 rows a second (4 cores, 11 replicas, calculated), which also delays the refill of an empty disk.
+A gate then still filled an idle host to 75%, with pages of up to 65 ms in each of its replicas, and users' requests queued behind them.
+So a replica runs one page of 256 rows at a time, and all of them get at most 10% of the host (`TestReconciliationsDoNotFillAnIdleHost`).
+
+**Cost.** Eight 4-core hosts serve at most 200,000 rows a second, so the restart of a full cluster is reconciled in 50 minutes (calculated). On a host above 75%, a replica serves reconciliations about 1,100 rows a second (4 cores, 11 replicas, calculated), which also delays the refill of an empty disk.
 The scrub after a start takes up to twenty times as long.
 
 ## Measurements
