@@ -31,7 +31,8 @@ const (
 	runnerMemoryBytes = 8<<20 + maxResidentBytes
 )
 
-var cgroupControllers = []string{"memory", "cpu", "pids"}
+// cgroupControllers ends with cpu, which a runner joins last.
+var cgroupControllers = []string{"memory", "pids", "cpu"}
 
 // cgroupTree is one Manager's minimum-share cgroup, the parent of one cgroup for each runner.
 type cgroupTree struct {

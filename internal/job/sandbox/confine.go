@@ -29,7 +29,9 @@ const (
 // getBackstop returns a kernel limit far enough above limit that the watchdog, which can name the cause, acts first.
 func getBackstop(limit int64) int64 { return 2*min(limit, math.MaxInt64/4) + 256<<20 }
 
+// joinCgroups closes joinFiles.
 func joinCgroups(joinFiles []int) error {
+	defer closeAll(joinFiles...)
 	for _, file := range joinFiles {
 		if _, err := unix.Write(file, []byte("0")); err != nil {
 			return fmt.Errorf("join cgroup: %w", err)

@@ -23,6 +23,8 @@ const (
 	streamBufferBytes   = 256 << 10
 	stdinPipeBytes      = 512 << 10
 	maxDiagnosticsBytes = 4 << 10
+	// pidfdGetMountNamespace is the ioctl PIDFD_GET_MNT_NAMESPACE.
+	pidfdGetMountNamespace = 0xff03
 )
 
 var runnerCPUCounter, programCPUCounter = counter.Get("sandbox_cpu_us"), counter.Get("program_cpu_us")
@@ -43,6 +45,9 @@ type runnerHandle struct {
 	diagnostics *os.File
 	// process is a pidfd. An os.File lets kill race with stop.
 	process *os.File
+	// mountNamespace makes the node, and not a runner of the lowest weight, take the machine's mount lock to destroy it.
+	// It is nil before Linux 6.11.
+	mountNamespace *os.File
 	// cgroup is nil without cgroups.
 	cgroup       *cgroup
 	oomKillCount int64
@@ -201,6 +206,9 @@ func (h *runnerHandle) launch(launcher *launcher, directory string) error {
 	}
 	if len(descriptors) == 0 {
 		return errors.New("the runner's pidfd was not received: too many open files")
+	}
+	if namespace, err := unix.IoctlRetInt(descriptors[0], pidfdGetMountNamespace); err == nil {
+		h.mountNamespace = os.NewFile(uintptr(namespace), "mount namespace")
 	}
 	h.process = newPolledFile(descriptors[0])
 	return nil
@@ -412,6 +420,7 @@ func (h *runnerHandle) stop() (diagnostics string) {
 	}
 	// Close accepts a nil file.
 	_ = errors.Join(h.process.Close(), h.replyFile.Close(), h.diagnostics.Close(), h.affinityListener.Close())
+	_ = h.mountNamespace.Close()
 	if h.cgroup != nil {
 		h.cgroup.remove()
 	}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -18,6 +19,9 @@ const (
 	// The values of argv[0] that select a child role.
 	launcherName = "mobula-sandbox-launcher"
 	runnerName   = "mobula-sandbox-runner"
+
+	// lowWeightArgument makes the launcher give its session the lowest weight.
+	lowWeightArgument = "low-weight"
 
 	ownExecutable = "/proc/self/exe"
 
@@ -53,6 +57,8 @@ type launcher struct {
 	mutex   sync.Mutex
 	command *exec.Cmd
 	socket  int
+	// hasCgroups is set if each runner gets its low weight from a cgroup, and can build its root at the normal one.
+	hasCgroups bool
 }
 
 // requestRunner asks for a runner with the given standard descriptors. It starts a launcher if there is no live one.
@@ -75,6 +81,9 @@ func (l *launcher) requestRunner(directory string, descriptors []int) error {
 		Path: ownExecutable, Args: []string{launcherName}, Env: []string{"GOMAXPROCS=8"}, Dir: "/",
 		Stdin: remote, SysProcAttr: &syscall.SysProcAttr{Setsid: true},
 	}
+	if !l.hasCgroups {
+		command.Args = append(command.Args, lowWeightArgument)
+	}
 	if err := command.Start(); err != nil {
 		closeAll(pair[0])
 		return fmt.Errorf("start sandbox launcher: %w", err)
@@ -96,7 +105,9 @@ func (l *launcher) stop() {
 func serveLaunches() {
 	// Runners and tasks inherit these. With automatic scheduler groups, the
 	// weight of the launcher's session matters more than a task's own policy.
-	_ = os.WriteFile("/proc/self/autogroup", []byte("19"), 0)
+	if slices.Contains(os.Args, lowWeightArgument) {
+		_ = os.WriteFile("/proc/self/autogroup", []byte("19"), 0)
+	}
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	// Descriptors that the node inherited without O_CLOEXEC must not reach a task.
 	_ = unix.CloseRange(3, ^uint(0)>>32, unix.CLOSE_RANGE_CLOEXEC)

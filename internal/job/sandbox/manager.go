@@ -104,7 +104,7 @@ func NewManager(config Config) (*Manager, error) {
 	if !config.DisableCgroups {
 		m.cgroups, cgroupErr = newCgroupTree()
 	}
-	m.usesMetacopy = !config.disableMetacopy
+	m.usesMetacopy, m.launcher.hasCgroups = !config.disableMetacopy, m.cgroups != nil
 	if err := m.runTrialTask(); err != nil {
 		if m.Close(); errors.Is(err, errUnusableTools) {
 			return nil, err

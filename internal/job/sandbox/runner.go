@@ -33,8 +33,10 @@ type Runner struct {
 	// oomFile counts the cgroup's OOM kills. It is -1 without cgroups.
 	oomFile      int
 	oomKillCount int64
-	nullDevice   int
-	logFile      int
+	// lateJoinFiles are the cgroups that the runner joins after its mounts.
+	lateJoinFiles []int
+	nullDevice    int
+	logFile       int
 
 	executor  Executor
 	programs  programRegistry
@@ -90,7 +92,11 @@ func (r *Runner) setUpRoot() (*sandboxpb.Root, error) {
 	if len(descriptors) > 0 {
 		r.oomFile, descriptors = descriptors[0], descriptors[1:]
 	}
-	defer closeAll(descriptors...)
+	// All mounts of the machine share one lock, and a waiter of the lowest weight blocks it for seconds on a busy core.
+	// The only cgroup of v2 is still joined here, because that move waits for an RCU grace period.
+	if last := len(descriptors) - 1; last > 0 {
+		descriptors, r.lateJoinFiles = descriptors[:last], descriptors[last:]
+	}
 	unix.Umask(0o022)
 	if err := enterRoot(root); err != nil {
 		return nil, err
@@ -119,7 +125,7 @@ func (r *Runner) setUpJob(root *sandboxpb.Root) error {
 		return err
 	}
 	r.requests.buffer = nil
-	if err := errors.Join(r.workspace.open(r.setup), mountCoreFiles(r.setup)); err != nil {
+	if err := errors.Join(r.workspace.open(r.setup), mountCoreFiles(r.setup), joinCgroups(r.lateJoinFiles)); err != nil {
 		return err
 	}
 	r.Environment, r.programs = newEnvironment(root, r.setup), programRegistry{root: root, isKnownByPath: map[string]bool{}}
