@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -90,6 +92,26 @@ func TestForksOfBashShareNoState(t *testing.T) {
 			seen[fmt.Sprint(index, ":", value)] = true
 		}
 	}
+}
+
+func TestForkOfBashCountsSecondsFromItsOwnStart(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newRealBashSandbox()
+	// Bit 64 of the flags is PF_FORKNOEXEC. The variable hides the path, which would rule out a fork.
+	const command = realBashPrefix + `p=/proc; read -ra stat <$p/$$/stat; echo $SECONDS $((stat[8] & 64))`
+	s.warmUpBash(command, nil, "bash")
+	serverStart := time.Now()
+	require.Eventually(t, func() bool {
+		var seconds, forkFlag int
+		start := time.Now()
+		stdout := s.getOutcome(newTask(command, nil)).stdout
+		maxSeconds := int(time.Since(start).Seconds()) + 1
+		_, err := fmt.Sscan(stdout, &seconds, &forkFlag)
+		assert.NoError(t, err)
+		assert.LessOrEqual(t, seconds, maxSeconds)
+		// The last task is a fork whose server's own count exceeds the bound.
+		return forkFlag != 0 && int(start.Sub(serverStart).Seconds()) > maxSeconds
+	}, defaultLimits.Timeout, 100*time.Millisecond)
 }
 
 func TestTaskThatSignalsIdleProcessesHarmsNoLaterOne(t *testing.T) {
