@@ -102,3 +102,49 @@ An exit between the two counted as a failure. The order is now reversed. The tes
 `TestUploadUsesANodeThatRestartedDuringIt` once got 503, with `no handshake within 5s`. The logs show that the restarted storage node took 6 s to start, and that `dev up`
 had returned before: the node's port was open, and the gateways still counted the killed process as live. The upload thus ended while its site had no storage node, and 503 was right.
 `dev up` now also asks each node's own probe. The test is unchanged. In that run only the storage nodes started slowly, in 8 and 11 s against 0.7 s for the others, which points at their trial sandbox.
+
+## A runner of the lowest weight that blocks every mount
+
+In one CI run, storage nodes took 6 to 11 s to start, and other roles 0.7 s. Samples of the kernel's stacks later showed dozens of processes waiting for `namespace_sem`, at a load average of 245 with half the cores idle.
+Every mount of the machine takes that lock, and so does the start of each Go program, which reads `/proc/self/mountinfo`. The kernel reserves it for its first waiter, and a waiter of the lowest weight needs
+seconds to get a busy core. Runners built their root in the launcher's autogroup of nice 19, mounted the job's files in their cgroup, and destroyed their mount namespace in it.
+
+With cgroups, the launcher now keeps its weight. With v1 a runner joins the CPU cgroup after its mounts, and since Linux 6.11 the node holds the last reference to the namespace.
+The three were measured only together: 16 sandboxes, eight at a time, on four cores with six busy loops, on a loaded machine.
+
+| Two alternating runs | Before | After |
+| --- | --- | --- |
+| Time to create and close them | 11.4 and 20.4 s | 5.2 and 6.1 s |
+| Longest read of `mountinfo` in another process | 1.8 and 3.8 s | 0.25 and 0.46 s |
+
+The set-up of a sandbox now competes with other work at the normal weight, as it always did under systemd, where autogroups do not apply. A task with an input on disk still mounts it at the lowest weight,
+and so does all of a node without cgroups. Raising the weight for those would cost a move between cgroups for each task.
+
+## A written file in a forked child
+
+`TestNodesFetchTheDefaultImageOnce` once saw a node fetch its image twice. A child between fork and exec held the descriptor of an unpacked file, whose `IN_CLOSE_WRITE` came after the watches had been set.
+With eight goroutines that start programs, 29 of 60 images counted as damaged. The same copy makes the execution of an image's file or an asset fail with `ETXTBSY`.
+
+| Option | Result |
+| --- | --- |
+| Ignore `IN_CLOSE_WRITE` | Leaves `ETXTBSY` |
+| Hold `syscall.ForkLock` while the file is open | A download would block every fork |
+| Take `ForkLock` once after the close | The parent of a `vfork` resumes before the child has closed its descriptors |
+| Lock the file, close it, and wait for the lock through a second descriptor (`writtenfile.Close`) | Chosen. Four more system calls for each file |
+
+`TestForksDuringTheUnpackingDamageNoImage` failed 5 times in 5 without it.
+
+## A reuse that depended on the host
+
+Four soaks had no job with a reused result. `perf record` links the profiled programs of `/usr` into its cache, which changes their ctime, and so rightly prevents any reuse on the host; so does the installation of a package.
+Both ran on that day, which makes them the probable cause. One client's jobs now run in an image until one has reused a result, and then on the host. Other tests of reuse still need an unchanged `/usr`: use `perf record -N` beside them.
+
+## Tests that raced a sleep or shared a timeout
+
+| Test | Cause | Change, and why it is as strict |
+| --- | --- | --- |
+| `TestBlobWithoutAGoodCopyIsAnErrorAndIsKept` and three more that flip bits | Both recorded failures were a wrong guess at a race: they ran before the test's damage exceeded the parity. But the first scrub can repair one flipped bit before the next | They wait for that scrub's end. Two had slept for 2 s |
+| `TestOverlappingSnapshotsAreInstantsAndStarveNoWriter` | The check of the snapshots had what the writers left of 60 s. Six copies on four busy cores took up to 27 s to write and 4 s to check | The writers' timeout is unchanged, and the check has its own |
+| Two tests of queued jobs, `TestMaxTasksBoundsTheRunningTasks` | By reading: they needed a task to outlast the test's next step, or to overlap another | The task waits for a file. No assertion changed |
+| Three tests of the sandbox in which a task must end within 3 or 4 s | By reading: the task had the lowest weight | It has the normal one. No limit changed |
+| `TestAsOrdinaryUser` | It ignored `-parallel`, and so ran one test for each core | It passes on `-parallel` and `-timeout` |

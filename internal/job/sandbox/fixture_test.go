@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"compress/gzip"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -37,7 +38,10 @@ func TestAsOrdinaryUser(t *testing.T) {
 		t.Skip("the tests already run as an ordinary user")
 	}
 	t.Parallel()
-	command := exec.Command(ownExecutable, "-test.timeout=5m")
+	command := exec.Command(ownExecutable)
+	for _, name := range []string{"test.timeout", "test.parallel"} {
+		command.Args = append(command.Args, "-"+name+"="+flag.Lookup(name).Value.String())
+	}
 	command.Dir = "/"
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: ordinaryUserID, Gid: ordinaryUserID}}
 	output, err := command.CombinedOutput()
@@ -104,6 +108,9 @@ func (f *fixture) newSandbox(spec Spec) testSandbox {
 	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, defaultLimits.MemoryBytes)
 	limits.DiskBytes = cmp.Or(limits.DiskBytes, defaultLimits.DiskBytes)
 	limits.Timeout = cmp.Or(limits.Timeout, defaultLimits.Timeout)
+	if spec.keepsPriority {
+		require.NoError(f, f.manager.cgroups.setCPUWeight(defaultCPUWeight))
+	}
 	sandbox, err := f.manager.NewSandbox(f.Context(), spec)
 	require.NoError(f, err)
 	return testSandbox{f, sandbox}

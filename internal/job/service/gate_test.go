@@ -28,9 +28,11 @@ func createToolDirectory(t *testing.T) string {
 	return directory
 }
 
-func newGatedFixture(t *testing.T) gatedFixture {
+func newGatedFixture(t *testing.T) gatedFixture { return newGatedFixtureWithNodes(t, 1) }
+
+func newGatedFixtureWithNodes(t *testing.T, nodesPerSite int) gatedFixture {
 	directory := createToolDirectory(t)
-	running := nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
+	running := nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: nodesPerSite, Configure: func(config *node.Config) {
 		config.TaskSlots, config.ToolDirectories = 2, []string{directory}
 	}})
 	path := filepath.Join(directory, "open")

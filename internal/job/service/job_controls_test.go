@@ -80,12 +80,20 @@ func TestTaskRunsAgainWithTwiceTheMemory(t *testing.T) {
 
 func TestMaxTasksBoundsTheRunningTasks(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startCluster(t, 2))
+	f := newGatedFixtureWithNodes(t, 2)
 	f.putNumbers(12)
-	spec := f.newSpec(mapPhase(`echo "$(date +%s%N) 1"; sleep 0.2; echo "$(date +%s%N) -1"`))
+	spec := f.newSpec(mapPhase(`echo "$(date +%s%N) 1"; echo started >&2; ` + f.gateCommand +
+		`; sleep 0.2; echo "$(date +%s%N) -1"`))
 	spec.MaxTasks = 2
+	id := f.submitJob(spec)
+	f.waitUntil("two tasks have started", func() bool {
+		logs, err := f.jobs.GetLogs(t.Context(), f.user, id, "")
+		return err == nil && len(slices.DeleteFunc(logs.Logs, func(log api.TaskLog) bool { return len(log.Data) == 0 })) >= 2
+	})
+	f.openGate()
+	f.waitForEnd(id, api.JobSucceeded)
 	runningCount, peakCount := 0, 0
-	for _, line := range slices.Sorted(strings.Lines(f.runJob(spec))) {
+	for _, line := range slices.Sorted(strings.Lines(f.readOutputs(id))) {
 		var timestamp, change int
 		_, err := fmt.Sscan(line, &timestamp, &change)
 		require.NoError(t, err)

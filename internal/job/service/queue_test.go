@@ -28,9 +28,10 @@ func (f *fixture) requireEndedInQueue(id string, state api.JobState, cause strin
 
 func TestQueuedJobPinsItsInputsAtItsStart(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
+	f := newGatedFixture(t)
 	numbers := f.putNumbers(3)
-	first := f.submitJob(f.newSpec(mapPhase("sleep 3; cat")))
+	// One task waits, which leaves slots for the next job.
+	first := f.submitJob(f.newSpec(mapPhase("[[ $MOBULA_INPUT != */002 ]] || " + f.gateCommand + "; cat")))
 	removed := f.submitJob(api.JobSpec{Phases: []api.Phase{mapPhase("true")}, Inputs: []string{f.getURL("in/000")}})
 	request := &api.SubmitRequest{Token: "token", Spec: f.newSuccessor("out/", first, removed)}
 	request.Spec.Output, request.Spec.Name = f.getURL("second/"), "gather"
@@ -44,6 +45,7 @@ func TestQueuedJobPinsItsInputsAtItsStart(t *testing.T) {
 	f.waitForEnd(removed, api.JobSucceeded)
 	require.NoError(t, f.jobs.RemoveJob(t.Context(), f.user, removed))
 
+	f.openGate()
 	f.waitForEnd(third, api.JobSucceeded)
 	require.Equal(t, numbers, f.readOutputs(third))
 	resent, err := f.jobs.SubmitJob(t.Context(), f.user, request)
@@ -84,13 +86,14 @@ func TestQueuedJobEndsWithoutRunning(t *testing.T) {
 
 func TestQueuedJobSurvivesTheRestartOfAllSchedulers(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
+	f := newGatedFixture(t)
 	numbers := f.putNumbers(3)
-	id := f.submitJob(f.newSuccessor("out/", f.submitJob(f.newSpec(mapPhase("sleep 2; cat")))))
+	id := f.submitJob(f.newSuccessor("out/", f.submitJob(f.newSpec(mapPhase(f.gateCommand+"; cat")))))
 	schedulers := f.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_SCHEDULER)
 	for _, node := range schedulers {
 		f.cluster.KillNode(node.Name)
 	}
+	f.openGate()
 	for _, node := range schedulers {
 		f.cluster.StartNode(node.Name)
 	}
