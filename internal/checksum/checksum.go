@@ -10,10 +10,13 @@ import (
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // ComputeBlock returns the CRC-32C of data. It protects blocks and log records.
-func ComputeBlock(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
+func ComputeBlock(data []byte) uint32 { return UpdateBlock(0, data) }
 
 // UpdateBlock extends a CRC-32C with data.
-func UpdateBlock(sum uint32, data []byte) uint32 { return crc32.Update(sum, castagnoliTable, data) }
+func UpdateBlock(sum uint32, data []byte) uint32 {
+	sum, rest := foldPrefix(sum, data)
+	return crc32.Update(sum, castagnoliTable, rest)
+}
 
 // Compute returns the CRC-64/NVME of data. It protects whole blobs.
 func Compute(data []byte) uint64 { return crc64nvme.Checksum(data) }
