@@ -12,6 +12,8 @@ import (
 	"io"
 	"strings"
 	"sync"
+
+	"github.com/mobula-store/mobula/internal/chunkpool"
 )
 
 const (
@@ -278,12 +280,12 @@ func (s *Store) fillRun(ctx context.Context, a *assembly, writer *blockWriter, r
 	if writer != nil && s.space.checkFreeBytes(run.end-run.offset) != nil {
 		return errNotAssembled
 	}
-	buffer, storedBuffer := chunkBuffers.Get().(*chunkBuffer), chunkBuffers.Get().(*chunkBuffer)
-	defer chunkBuffers.Put(buffer)
-	defer chunkBuffers.Put(storedBuffer)
+	buffer, storedBuffer := chunkpool.Allocate(), chunkpool.Allocate()
+	defer buffer.Release()
+	defer storedBuffer.Release()
 	reader := &sourceReader{store: s, sources: run.sources}
 	for offset := run.offset; offset < run.end; offset += chunkSize {
-		chunk := buffer[:min(chunkSize, run.end-offset)]
+		chunk := buffer.Memory[:min(chunkSize, run.end-offset)]
 		if _, err := io.ReadFull(reader, chunk); err != nil || ctx.Err() != nil {
 			return errors.Join(err, ctx.Err())
 		}
@@ -291,7 +293,7 @@ func (s *Store) fillRun(ctx context.Context, a *assembly, writer *blockWriter, r
 			if err := writer.writeChunk(chunk, offset); err != nil {
 				return err
 			}
-		} else if stored := storedBuffer[:len(chunk)]; readBlocks(s.fs, a.path, a.end, stored, offset) != nil || !bytes.Equal(stored, chunk) {
+		} else if stored := storedBuffer.Memory[:len(chunk)]; readBlocks(s.fs, a.path, a.end, stored, offset) != nil || !bytes.Equal(stored, chunk) {
 			return errNotAssembled
 		}
 	}

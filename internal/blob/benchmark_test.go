@@ -15,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc/rpctest"
 )
 
@@ -113,7 +114,7 @@ func BenchmarkLargeTransfer(b *testing.B) {
 				}
 				writer := client.NewWriter(b.Context(), node.id, blob.Id, blob.Size, Part{})
 				for range chunkCount {
-					require.NoError(b, writer.WriteChunk(chunk))
+					require.NoError(b, writer.WriteChunk(chunkpool.Slice{Data: chunk}))
 				}
 				commitTime := time.Now()
 				require.NoError(b, writer.Commit(blob.Checksum, nil))

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
-	"sync"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -28,11 +29,10 @@ const (
 	directIOAlignment = 4096
 )
 
-// chunkBuffer holds any chunk extended to block boundaries. The runtime
-// allocates an object of this size at a page boundary, as O_DIRECT requires.
-type chunkBuffer [chunkSize + blockSize]byte
-
-var chunkBuffers = sync.Pool{New: func() any { return new(chunkBuffer) }}
+// isAligned reports whether data can take part in direct I/O.
+func isAligned(data []byte) bool {
+	return (uintptr(len(data))|uintptr(unsafe.Pointer(unsafe.SliceData(data))))%directIOAlignment == 0
+}
 
 func roundUp(value, unit int64) int64 { return (value + unit - 1) / unit * unit }
 
@@ -82,12 +82,15 @@ func (w *blockWriter) writeChunk(chunk []byte, offset int64) error {
 		_, err := w.data.SyncTo(offset + int64(len(chunk)))
 		return err
 	}
+	if !isAligned(chunk) {
+		buffer := chunkpool.Allocate()
+		defer buffer.Release()
+		padded := buffer.Memory[:roundUp(int64(len(chunk)), directIOAlignment)]
+		clear(padded[copy(padded, chunk):])
+		chunk = padded
+	}
 	defer w.queue.slots.Release(w.queue.acquireSlots())
-	buffer := chunkBuffers.Get().(*chunkBuffer)
-	defer chunkBuffers.Put(buffer)
-	padded := buffer[:roundUp(int64(len(chunk)), directIOAlignment)]
-	clear(padded[copy(padded, chunk):])
-	_, err := w.data.WriteAt(padded, offset)
+	_, err := w.data.WriteAt(chunk, offset)
 	return err
 }
 
@@ -138,11 +141,11 @@ func checkDataSize(fileSystem vfs.FS, path string, size int64) error {
 func readBlocks(fileSystem vfs.FS, path string, fileSize int64, destination []byte, offset int64) error {
 	start := offset / blockSize * blockSize
 	end := min(roundUp(offset+int64(len(destination)), blockSize), fileSize)
-	blocks, isAligned := destination, end-start == int64(len(destination))
-	if !isAligned {
-		buffer := chunkBuffers.Get().(*chunkBuffer)
-		defer chunkBuffers.Put(buffer)
-		blocks = buffer[:end-start]
+	blocks, hasWholeBlocks := destination, end-start == int64(len(destination))
+	if !hasWholeBlocks {
+		buffer := chunkpool.Allocate()
+		defer buffer.Release()
+		blocks = buffer.Memory[:end-start]
 	}
 	crcs := make([]byte, roundUp(end-start, blockSize)/blockSize*4)
 	if err := readPathAt(fileSystem, path+crcSuffix, crcs, getCRCOffset(start)); err != nil {
@@ -156,7 +159,7 @@ func readBlocks(fileSystem vfs.FS, path string, fileSize int64, destination []by
 			return rpc.Errorf(rpc.Corrupt, "block at offset %d of %s fails its CRC", start+int64(i)*blockSize, path+dataSuffix)
 		}
 	}
-	if !isAligned {
+	if !hasWholeBlocks {
 		copy(destination, blocks[offset-start:])
 	}
 	return nil

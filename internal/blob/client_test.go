@@ -13,6 +13,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/rpc/rpctest"
 )
@@ -223,8 +224,8 @@ func TestUncommittedWritesAreRemoved(t *testing.T) {
 			requireCode(t, rpc.Corrupt, w.Commit(1, nil))
 		},
 		"short chunk before the last": func(t *testing.T, _ testCluster, w *Writer) {
-			require.NoError(t, w.WriteChunk(data[:1]))
-			requireCode(t, rpc.Invalid, w.WriteChunk(data[:1]))
+			require.NoError(t, w.WriteChunk(chunkpool.Slice{Data: data[:1]}))
+			requireCode(t, rpc.Invalid, w.WriteChunk(chunkpool.Slice{Data: data[:1]}))
 		},
 		// A copy that was cut off in the middle must never count as stored.
 		"site link cut": func(t *testing.T, c testCluster, w *Writer) {

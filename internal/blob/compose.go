@@ -238,9 +238,10 @@ func (r *sourceReader) Read(buffer []byte) (int, error) {
 		}
 		source = reopened
 	}
-	data, err := source.readRange(r.offset, min(int64(len(buffer)), chunkSize, source.size-r.offset))
-	if r.offset += int64(len(data)); r.offset == source.size {
+	read, err := source.readRange(r.offset, min(int64(len(buffer)), chunkSize, source.size-r.offset), false)
+	defer read.Buffer.Release()
+	if r.offset += int64(len(read.Data)); r.offset == source.size {
 		r.sources, r.offset = r.sources[1:], 0
 	}
-	return copy(buffer, data), err
+	return copy(buffer, read.Data), err
 }

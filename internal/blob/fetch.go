@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -72,7 +74,8 @@ type fetch struct {
 
 type fetchReply struct {
 	sourceIndex int
-	data, label []byte
+	data        chunkpool.Slice
+	label       []byte
 	err         error
 }
 
@@ -122,7 +125,9 @@ func (r *reader) sendRequest(f *fetch, sourceIndex int) {
 	if r.blob.Size > MaxSmallSize && f.length > maxDataReadBytes {
 		method = readBulkMethod
 	}
-	method.Start(r.client.transport, node, request, func(response *blobpb.ReadResponse, err error) {
+	method.StartPooled(r.client.transport, node, request, rpc.Attachment{}, func(
+		response *blobpb.ReadResponse, buffer *chunkpool.Buffer, err error,
+	) {
 		if err == nil && int64(len(response.Data)) != f.length {
 			err = rpc.Errorf(rpc.Internal, "reply has %d bytes, expected %d", len(response.Data), f.length)
 		}
@@ -133,12 +138,13 @@ func (r *reader) sendRequest(f *fetch, sourceIndex int) {
 		if handler := r.client.damageHandler.Load(); handler != nil && IsDamage(err) && !s.isReported.Swap(true) {
 			(*handler)(r.blob, s.copy)
 		}
-		f.replies <- fetchReply{sourceIndex, response.GetData(), response.GetLabel(), err}
+		data := chunkpool.Slice{Data: response.GetData(), Buffer: buffer}
+		f.replies <- fetchReply{sourceIndex, data, bytes.Clone(response.GetLabel()), err}
 	})
 }
 
 // waitForFetch returns the first successful reply. It tries another source after each error or hedge delay.
-func (r *reader) waitForFetch(f *fetch) ([]byte, error) {
+func (r *reader) waitForFetch(f *fetch) (chunkpool.Slice, error) {
 	hedgeDelay := streamHedgeDelay
 	if f.offset == r.start {
 		hedgeDelay = firstHedgeDelay
@@ -168,7 +174,7 @@ func (r *reader) waitForFetch(f *fetch) ([]byte, error) {
 			r.tryNextSource(f)
 		case <-timer.C:
 			if isLastWait {
-				return nil, rpc.Errorf(rpc.Unreachable, "read blob %v at offset %d: no copy answered in %v", makeKey(r.blob.Id), f.offset, r.client.progressTimeout)
+				return chunkpool.Slice{}, rpc.Errorf(rpc.Unreachable, "read blob %v at offset %d: no copy answered in %v", makeKey(r.blob.Id), f.offset, r.client.progressTimeout)
 			}
 			if isLastWait = bits.OnesCount64(f.triedSources) == len(r.sources) && f.damagedSources == f.paritySources; isLastWait {
 				timer.Reset(r.client.progressTimeout)
@@ -182,10 +188,10 @@ func (r *reader) waitForFetch(f *fetch) ([]byte, error) {
 			r.tryNextSource(f)
 			timer.Reset(max(hedgeDelay, firstHedgeDelay))
 		case <-r.ctx.Done():
-			return nil, getContextError(r.ctx)
+			return chunkpool.Slice{}, getContextError(r.ctx)
 		}
 	}
-	return nil, r.combineFailures(f, failures)
+	return chunkpool.Slice{}, r.combineFailures(f, failures)
 }
 
 // combineFailures returns Absent if all copies are absent, Corrupt if all are absent or corrupt, and otherwise another copy's code.

@@ -16,6 +16,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/rpc/rpctest"
 )
@@ -200,7 +201,7 @@ func (c testCluster) storeBlob(t testing.TB, sequence int, data []byte) *blobpb.
 
 func writeChunks(writer *Writer, data []byte) error {
 	for chunk := range slices.Chunk(data, chunkSize) {
-		if err := writer.WriteChunk(chunk); err != nil {
+		if err := writer.WriteChunk(chunkpool.Slice{Data: chunk}); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -190,8 +191,8 @@ func (c *largeCopy) forEachExtent(
 
 // forEachChunk passes the verified bytes from start to end to consume, in a reused buffer.
 func (c *largeCopy) forEachChunk(ctx context.Context, start, end int64, consume func(chunk []byte, offset int64) error) error {
-	buffer := chunkBuffers.Get().(*chunkBuffer)
-	defer chunkBuffers.Put(buffer)
+	buffer := chunkpool.Allocate()
+	defer buffer.Release()
 	for offset := start; offset < end; offset += chunkSize {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -199,7 +200,7 @@ func (c *largeCopy) forEachChunk(ctx context.Context, start, end int64, consume 
 		if c.store.ctx.Err() != nil {
 			return errClosed
 		}
-		chunk := buffer[:min(chunkSize, end-offset)]
+		chunk := buffer.Memory[:min(chunkSize, end-offset)]
 		if err := c.readAt(c.store.fs, chunk, offset); err != nil {
 			return err
 		}

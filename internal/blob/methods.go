@@ -10,6 +10,8 @@ const (
 	MaxRangesBytes = 16 << 20
 	// maxDataReadBytes is the longest read of a large copy that shares a connection with small blobs.
 	maxDataReadBytes = 256 << 10
+	// The numbers of ChunkRequest.data and ReadResponse.data, which travel as attachments.
+	chunkDataField, readDataField = 5, 1
 )
 
 var (

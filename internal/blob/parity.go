@@ -15,6 +15,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/chunkpool"
 )
 
 const (
@@ -80,10 +82,10 @@ func (s *Store) extendSegmentParity(g *segment, size int64) error {
 		return err
 	}
 	defer file.Close()
-	buffer := chunkBuffers.Get().(*chunkBuffer)
-	defer chunkBuffers.Put(buffer)
+	buffer := chunkpool.Allocate()
+	defer buffer.Release()
 	for offset := start; offset < size; offset += chunkSize {
-		chunk := buffer[:min(chunkSize, size-offset)]
+		chunk := buffer.Memory[:min(chunkSize, size-offset)]
 		readSectors(g.file, chunk, offset)
 		if err := writeParity(file, chunk, offset); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -30,8 +31,9 @@ type reader struct {
 	fetches                  []*fetch
 	// fetchBytes is the total length of fetches, and windowBytes its limit.
 	fetchBytes, windowBytes int64
-	// unread is the rest of the current chunk.
+	// unread is the rest of the current chunk. Only the next chunk releases its buffer, since Close may interrupt a write.
 	unread []byte
+	buffer *chunkpool.Buffer
 	err    error
 }
 
@@ -105,6 +107,8 @@ func (r *reader) addFetchBytes(length int64) {
 
 // receiveChunk sets unread or err.
 func (r *reader) receiveChunk() {
+	r.buffer.Release()
+	r.buffer = nil
 	r.requestChunks()
 	if len(r.fetches) == 0 {
 		r.finish(io.EOF)
@@ -122,7 +126,7 @@ func (r *reader) receiveChunk() {
 		return
 	}
 	r.fetches[0] = nil
-	r.fetches, r.unread = r.fetches[1:], data
+	r.fetches, r.unread, r.buffer = r.fetches[1:], data.Data, data.Buffer
 	r.addFetchBytes(-f.length)
 }
 

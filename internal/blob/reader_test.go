@@ -15,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -123,9 +124,9 @@ func TestWriterFailsOnAStalledDisk(t *testing.T) {
 	disk.isEnabled.Store(true)
 	writer := c.client.NewWriter(t.Context(), c.east.id, makeID(1), -1, Part{})
 	for range maxWindowChunks {
-		require.NoError(t, writer.WriteChunk(chunk))
+		require.NoError(t, writer.WriteChunk(chunkpool.Slice{Data: chunk}))
 	}
-	requireCode(t, rpc.Unreachable, writer.WriteChunk(chunk))
+	requireCode(t, rpc.Unreachable, writer.WriteChunk(chunkpool.Slice{Data: chunk}))
 }
 
 // It is not parallel, because the package's CPU-bound tests can delay a renewal beyond the short lease.

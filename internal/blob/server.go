@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -52,9 +53,12 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads
 	putMethod.HandleInline(transport, s.handlePut)
 	attestMethod.HandleInline(transport, s.handleAttest)
 	probeMethod.Handle(transport, s.handleProbe)
-	chunkMethod.Handle(transport, s.handleChunk)
-	readMethod.Handle(transport, s.handleRead)
-	readBulkMethod.Handle(transport, s.handleRead)
+	chunkMethod.HandlePooled(transport, func(request *blobpb.ChunkRequest) (*blobpb.ChunkResponse, rpc.Attachment, error) {
+		response, err := s.handleChunk(request)
+		return response, rpc.Attachment{}, err
+	})
+	readMethod.HandlePooled(transport, s.handleRead)
+	readBulkMethod.HandlePooled(transport, s.handleRead)
 	rangesMethod.Handle(transport, s.handleRanges)
 	checkMethod.Handle(transport, s.handleCheck)
 	commitMethod.Handle(transport, func(ctx context.Context, from rpc.NodeID, request *blobpb.CommitRequest) (*rpc.Empty, error) {
@@ -110,7 +114,7 @@ func (s *server) handlePut(from rpc.NodeID, request *blobpb.PutRequest, reply fu
 	})
 }
 
-func (s *server) handleChunk(_ context.Context, _ rpc.NodeID, request *blobpb.ChunkRequest) (*blobpb.ChunkResponse, error) {
+func (s *server) handleChunk(request *blobpb.ChunkRequest) (*blobpb.ChunkResponse, error) {
 	defer s.chunkCount.Add(-1)
 	if s.chunkCount.Add(1) > maxChunkCount {
 		return nil, rpc.Errorf(rpc.Overloaded, "%d chunks are waiting for the disk", maxChunkCount)
@@ -199,9 +203,15 @@ func (s *server) acquireReadSlot() error {
 	}
 }
 
-func (s *server) handleRead(_ context.Context, _ rpc.NodeID, request *blobpb.ReadRequest) (*blobpb.ReadResponse, error) {
+func (s *server) handleRead(request *blobpb.ReadRequest) (*blobpb.ReadResponse, rpc.Attachment, error) {
+	data, label, err := s.readChunk(request)
+	return &blobpb.ReadResponse{Label: label}, rpc.Attachment{Field: readDataField, Slice: data}, err
+}
+
+// readChunk returns a reference that the caller releases, also with an error.
+func (s *server) readChunk(request *blobpb.ReadRequest) (data chunkpool.Slice, label []byte, _ error) {
 	if err := s.acquireReadSlot(); err != nil {
-		return nil, err
+		return data, nil, err
 	}
 	defer func() { <-s.readSlots }()
 	o, err := s.openLeasedCopy(request.Id, request.Lease, request.AcquireLease)
@@ -209,23 +219,16 @@ func (s *server) handleRead(_ context.Context, _ rpc.NodeID, request *blobpb.Rea
 		o, err = s.store.correctRecord(makeKey(request.Id), err)
 	}
 	if err != nil {
-		return nil, err
+		return data, nil, err
 	}
 	defer o.release()
 	if err := o.compareContent(request.Size, request.Checksum); err != nil {
-		return nil, err
+		return data, nil, err
 	}
-	var data []byte
-	if request.UseParity {
-		data, err = o.readRangeWith(request.Offset, request.Length, o.large.readCorrected)
-	} else {
-		data, err = o.readRange(request.Offset, request.Length)
+	if data, err = o.readRange(request.Offset, request.Length, request.UseParity); err == nil && request.WithLabel {
+		label, err = o.readLabel()
 	}
-	response := &blobpb.ReadResponse{Data: data}
-	if err == nil && request.WithLabel {
-		response.Label, err = o.readLabel()
-	}
-	return response, err
+	return data, label, err
 }
 
 func (s *server) handleRanges(ctx context.Context, _ rpc.NodeID, request *blobpb.RangesRequest) (*blobpb.BatchResponse, error) {
@@ -249,7 +252,8 @@ func (s *server) handleRanges(ctx context.Context, _ rpc.NodeID, request *blobpb
 			return nil, err
 		}
 		defer o.release()
-		data, err := o.readRange(r.Offset, r.Length)
+		read, err := o.readRange(r.Offset, r.Length, false)
+		data := read.Data // The batch's buffers are left to the garbage collector.
 		if len(data) < len(o.data)/2 {
 			data = append([]byte(nil), data...) // The batch must not retain whole records for short ranges.
 		}

@@ -16,12 +16,13 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // MaxSmallSize is the size of the largest blob that is sent in one message and stored in a segment.
-const MaxSmallSize = 1 << 20
+const MaxSmallSize = chunkpool.ChunkSize
 
 var errClosed = rpc.Errorf(rpc.NotReady, "blob store is closed")
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -78,29 +79,27 @@ func checkRange(offset, length, size int64) error {
 	return nil
 }
 
-// readRange returns at most chunkSize verified bytes.
-func (o openCopy) readRange(offset, length int64) ([]byte, error) {
-	return o.readRangeWith(offset, length, func(data []byte, offset int64) error {
-		return o.large.readAt(o.large.store.fs, data, offset)
-	})
-}
-
-// readRangeWith calls read only for a large copy.
-func (o openCopy) readRangeWith(offset, length int64, read func(data []byte, offset int64) error) ([]byte, error) {
+// readRange returns at most chunkSize verified bytes. With useParity it corrects those of a large copy.
+func (o openCopy) readRange(offset, length int64, useParity bool) (read chunkpool.Slice, err error) {
 	if err := checkRange(offset, length, o.size); err != nil {
-		return nil, err
+		return read, err
 	}
 	if length > chunkSize {
-		return nil, rpc.Errorf(rpc.Invalid, "length %d exceeds the limit of one read, %d", length, chunkSize)
+		return read, rpc.Errorf(rpc.Invalid, "length %d exceeds the limit of one read, %d", length, chunkSize)
 	}
 	if o.large == nil {
-		return o.data[offset : offset+length], nil
+		return chunkpool.Slice{Data: o.data[offset : offset+length]}, nil
 	}
-	data := make([]byte, length)
-	if err := read(data, offset); err != nil {
-		return nil, err
+	if read = chunkpool.AllocateSlice(int(length)); useParity {
+		err = o.large.readCorrected(read.Data, offset)
+	} else {
+		err = o.large.readAt(o.large.store.fs, read.Data, offset)
 	}
-	return data, nil
+	if err != nil {
+		read.Buffer.Release()
+		return chunkpool.Slice{}, err
+	}
+	return read, nil
 }
 
 // readKnownRange reads only the range of a small copy, and checks it against the caller's checksum.

@@ -5,11 +5,11 @@ import (
 	"context"
 	"io"
 	"strings"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 )
 
 // prefetchChunkCount is the number of chunks that a scan reads ahead.
@@ -23,7 +23,7 @@ func (c *largeCopy) scanChunks(ctx context.Context, start, end int64, consume fu
 
 func (c *largeCopy) scanChunksIn(ctx context.Context, fileSystem vfs.FS, start, end int64, consume func(chunk []byte, offset int64) error) error {
 	type pendingRead struct {
-		buffer *chunkBuffer
+		buffer *chunkpool.Buffer
 		chunk  []byte
 		result chan error
 	}
@@ -31,7 +31,7 @@ func (c *largeCopy) scanChunksIn(ctx context.Context, fileSystem vfs.FS, start, 
 	defer func() {
 		for _, read := range queue {
 			_ = <-read.result //nolint:staticcheck // The scan has already failed.
-			chunkBuffers.Put(read.buffer)
+			read.buffer.Release()
 		}
 	}()
 	for offset, next := start, start; offset < end; offset += chunkSize {
@@ -39,8 +39,8 @@ func (c *largeCopy) scanChunksIn(ctx context.Context, fileSystem vfs.FS, start, 
 			return errClosed
 		}
 		for ; next < end && len(queue) <= prefetchChunkCount; next += chunkSize {
-			buffer := chunkBuffers.Get().(*chunkBuffer)
-			read := pendingRead{buffer, buffer[:min(chunkSize, end-next)], make(chan error, 1)}
+			buffer := chunkpool.Allocate()
+			read := pendingRead{buffer, buffer.Memory[:min(chunkSize, end-next)], make(chan error, 1)}
 			go func(offset int64) { read.result <- c.readAt(fileSystem, read.chunk, offset) }(next)
 			queue = append(queue, read)
 		}
@@ -50,7 +50,7 @@ func (c *largeCopy) scanChunksIn(ctx context.Context, fileSystem vfs.FS, start, 
 		if err == nil {
 			err = consume(read.chunk, offset)
 		}
-		if chunkBuffers.Put(read.buffer); err != nil {
+		if read.buffer.Release(); err != nil {
 			return err
 		}
 	}
@@ -74,18 +74,18 @@ func (fs directFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 type directFile struct{ vfs.File }
 
 func (f directFile) ReadAt(destination []byte, offset int64) (total int, err error) {
-	if (uint64(len(destination))|uint64(offset)|uint64(uintptr(unsafe.Pointer(unsafe.SliceData(destination)))))%directIOAlignment == 0 {
+	if isAligned(destination) && offset%directIOAlignment == 0 {
 		return f.readAligned(destination, offset, len(destination))
 	}
-	buffer := chunkBuffers.Get().(*chunkBuffer)
-	defer chunkBuffers.Put(buffer)
+	buffer := chunkpool.Allocate()
+	defer buffer.Release()
 	for total < len(destination) && err == nil {
 		position := offset + int64(total)
 		skipped := int(position % directIOAlignment)
-		end := min(skipped+len(destination)-total, len(buffer))
+		end := min(skipped+len(destination)-total, chunkpool.Capacity)
 		var count int
-		count, err = f.readAligned(buffer[:roundUp(int64(end), directIOAlignment)], position-int64(skipped), end)
-		total += copy(destination[total:], buffer[skipped:max(count, skipped)])
+		count, err = f.readAligned(buffer.Memory[:roundUp(int64(end), directIOAlignment)], position-int64(skipped), end)
+		total += copy(destination[total:], buffer.Memory[skipped:max(count, skipped)])
 	}
 	return total, err
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -141,10 +142,10 @@ func (u *upload) extendFile(size int64) error {
 
 // writeFrom writes size bytes of source to an empty upload.
 func (u *upload) writeFrom(source io.Reader, size int64) error {
-	buffer := chunkBuffers.Get().(*chunkBuffer)
-	defer chunkBuffers.Put(buffer)
+	buffer := chunkpool.Allocate()
+	defer buffer.Release()
 	for offset := int64(0); offset < size; offset += chunkSize {
-		chunk := buffer[:min(chunkSize, size-offset)]
+		chunk := buffer.Memory[:min(chunkSize, size-offset)]
 		if _, err := io.ReadFull(source, chunk); err != nil {
 			return err
 		}

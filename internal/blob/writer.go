@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -45,9 +46,9 @@ func (c *Client) NewWriter(ctx context.Context, node rpc.NodeID, id *blobpb.Writ
 }
 
 // WriteChunk queues the next MaxSmallSize bytes (fewer for the last chunk), and blocks while
-// the window is full. It fails if the node makes no progress. chunk may be reused on return.
-func (w *Writer) WriteChunk(chunk []byte) error {
-	size := int64(len(chunk))
+// the window is full. It fails if the node makes no progress. It takes its own reference to chunk.
+func (w *Writer) WriteChunk(chunk chunkpool.Slice) error {
+	size := int64(len(chunk.Data))
 	if size > chunkSize || size > 0 && w.size%chunkSize != 0 {
 		w.cancel(rpc.Errorf(rpc.Invalid, "chunk has size %d at offset %d; only the last chunk may be shorter than %d", size, w.size, chunkSize))
 	}
@@ -61,12 +62,12 @@ func (w *Writer) WriteChunk(chunk []byte) error {
 	acknowledged, sendTime := make(chan struct{}), time.Now()
 	w.acknowledgements = append(w.acknowledgements, acknowledged)
 	request := &blobpb.ChunkRequest{
-		Lease: w.lease.request.Lease, Offset: w.size, SizeHint: w.sizeHint, Established: w.established.Load(), Data: chunk,
+		Lease: w.lease.request.Lease, Offset: w.size, SizeHint: w.sizeHint, Established: w.established.Load(),
 		UploadId: w.part.UploadID, PartNumber: w.part.Number,
 	}
 	w.size += size
 	w.client.writeWindowBytes.Add(size)
-	chunkMethod.Start(w.client.transport, w.lease.node, request, func(response *blobpb.ChunkResponse, err error) {
+	recordResponse := func(response *blobpb.ChunkResponse, _ *chunkpool.Buffer, err error) {
 		w.client.writeWindowBytes.Add(-size)
 		var latency time.Duration
 		if err == nil && size == chunkSize {
@@ -84,7 +85,9 @@ func (w *Writer) WriteChunk(chunk []byte) error {
 			w.lease.sendRelease() // This chunk may have arrived after the first release.
 		}
 		close(acknowledged)
-	})
+	}
+	attachment := rpc.Attachment{Field: chunkDataField, Slice: chunk}
+	chunkMethod.StartPooled(w.client.transport, w.lease.node, request, attachment, recordResponse)
 	return nil
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -32,7 +33,7 @@ func (c *copySet) startLargeStore(ctx context.Context, sizeHint int64, preferred
 }
 
 // writeChunk fails only if no stream is left.
-func (s *largeStore) writeChunk(chunk []byte) (err error) {
+func (s *largeStore) writeChunk(chunk chunkpool.Slice) (err error) {
 	for node, stream := range s.streams {
 		if streamErr := stream.WriteChunk(chunk); streamErr != nil {
 			stream.Abort()

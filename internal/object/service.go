@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/checksum/md5lanes"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
 )
@@ -54,6 +55,7 @@ type Service struct {
 	logger       *slog.Logger
 	storeLatency latencyEstimate
 	batcher      *copyBatcher
+	hasher       md5lanes.Hasher
 	// nodeIncarnations maps each node that was sent a small copy to the incarnation in its heartbeats at that time.
 	nodeIncarnations sync.Map
 	// bucketIDCheckTime is the end of the last successful skipUsedBucketIDs.

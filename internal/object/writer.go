@@ -4,13 +4,13 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
-	"hash"
 	"io"
-	"sync"
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/checksum/md5lanes"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -51,12 +51,11 @@ type Writer struct {
 	omitsMD5  bool
 	preferred []rpc.NodeID
 
-	// current receives input while spare, the previous chunk, is being hashed.
-	current, spare *buffer
-	hashing        sync.WaitGroup
-	md5            hash.Hash
-	large          *largeStore
-	digest         Digest
+	// current receives the input.
+	current *buffer
+	md5     *md5lanes.Stream
+	large   *largeStore
+	digest  Digest
 	// err is the failure of the stream or of the ticket. It makes every later call fail.
 	err error
 
@@ -156,22 +155,26 @@ func (w *Writer) extendBuffer(count int) {
 		if w.large, w.err = w.copies.startLargeStore(w.ctx, w.sizeHint, w.preferred); w.err != nil {
 			return
 		}
-		w.md5, w.spare = md5.New(), allocateBuffer(blob.MaxSmallSize)
+		w.md5 = w.copies.service.hasher.NewStream()
 	}
 	w.streamChunk(data[:blob.MaxSmallSize])
-	w.current, w.spare = w.spare, w.current
-	w.current.data = append(w.current.data[:0], data[blob.MaxSmallSize:]...)
+	next := allocateBuffer(blob.MaxSmallSize)
+	next.data = append(next.data, data[blob.MaxSmallSize:]...)
+	w.current.release()
+	w.current = next
 }
 
-// streamChunk sends chunk. MD5, the slowest step, runs beside the send and the next read.
-func (w *Writer) streamChunk(chunk []byte) {
-	w.hashing.Wait()
-	if !w.omitsMD5 {
-		w.hashing.Go(func() { w.md5.Write(chunk) })
+// streamChunk hashes data, which lies in current, and sends it unless the streams have failed.
+func (w *Writer) streamChunk(data []byte) {
+	chunk := chunkpool.Slice{Data: data, Buffer: w.current.shared}
+	w.digest.Size += int64(len(data))
+	w.digest.Checksum = checksum.Update(w.digest.Checksum, data)
+	if w.err == nil {
+		w.err = w.large.writeChunk(chunk)
 	}
-	w.digest.Size += int64(len(chunk))
-	w.digest.Checksum = checksum.Update(w.digest.Checksum, chunk)
-	w.err = w.large.writeChunk(chunk)
+	if !w.omitsMD5 {
+		w.md5.Add(chunk)
+	}
 }
 
 // Finish ends the input and returns its digest, for the caller to verify before it commits.
@@ -184,15 +187,9 @@ func (w *Writer) Finish() Digest {
 		sum := md5.Sum(data)
 		w.digest = Digest{Size: int64(len(data)), MD5: sum[:], Checksum: checksum.Compute(data)}
 	default:
-		if w.err == nil {
-			w.streamChunk(data)
-		} else {
-			w.hashing.Wait()
-			w.md5.Write(data)
-		}
-		w.hashing.Wait()
+		w.streamChunk(data)
 		if w.digest.MD5 = []byte{}; !w.omitsMD5 {
-			w.digest.MD5 = w.md5.Sum(nil)
+			w.digest.MD5 = w.md5.Sum()
 		}
 	}
 	return w.digest
@@ -208,8 +205,7 @@ func (w *Writer) Close() {
 }
 
 func (w *Writer) releaseBuffers() {
-	w.hashing.Wait()
+	w.md5.Close()
 	w.current.release()
-	w.spare.release()
-	w.current, w.spare = nil, nil
+	w.current = nil
 }

@@ -42,7 +42,11 @@ func TestOnlyLargeRepetitiveMessagesOfMarkedTypesAreCompressed(t *testing.T) {
 		require.Equal(t, test.isCompressed, queue.byteCount-byteCount < len(test.text), "message %d", index)
 		expected = append(expected, string(test.text))
 	}
-	reader := frameReader{source: bytes.NewReader(bytes.Join(queue.buffers, nil))}
+	var frames bytes.Buffer
+	for _, buffer := range queue.buffers {
+		frames.Write(buffer.frames)
+	}
+	reader := frameReader{source: &frames}
 	for index, text := range expected {
 		header, payload, err := reader.readFrame()
 		require.NoError(t, err)

@@ -6,6 +6,7 @@ package rpc
 import (
 	"sync"
 
+	"github.com/mobula-store/mobula/internal/rawtcp"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -62,16 +63,16 @@ func (q *sendQueue) tryFlush() (isFlushed bool) {
 	}
 	writer, isNonblocking := q.stream.socket.Conn.(nonblockingWriter)
 	q.mutex.Lock()
-	if !isNonblocking || len(q.buffers) != 1 || q.byteCount > maxRecordSize {
+	if !isNonblocking || len(q.buffers) != 1 || q.byteCount > rawtcp.MaxRecordSize {
 		q.mutex.Unlock()
 		return false
 	}
-	buffer := q.buffers[0]
-	q.buffers[0], q.buffers, q.byteCount = nil, q.buffers[:0], 0
+	buffer := q.buffers[0].frames // An attachment would exceed rawtcp.MaxRecordSize.
+	q.buffers[0], q.buffers, q.byteCount = queuedBuffer{}, q.buffers[:0], 0
 	q.mutex.Unlock()
 
 	socketWriteCount.Add(1)
-	records, err := q.stream.encryptBuffer(buffer)
+	records, err := q.stream.encryptBuffers(buffer, nil)
 	releaseBuffer(buffer)
 	if err != nil {
 		_ = q.stream.socket.Close() // The connection's reader then fails its calls.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/chunkpool"
 )
 
 // MaxMessageSize bounds an encoded request or response.
@@ -33,6 +35,8 @@ type frameHeader struct {
 	method  uint32
 	timeout time.Duration
 	callID  uint64
+	// buffer holds the payload of a received frame, if that is pooled.
+	buffer *chunkpool.Buffer
 }
 
 // encodable is the encoding half of a vtprotobuf message.
@@ -62,7 +66,7 @@ func (e errorText) MarshalToSizedBufferVT(buffer []byte) (int, error) { return c
 
 // encodeFrame fills frame, whose size is frameHeaderSize + payload.SizeVT().
 func encodeFrame(frame []byte, header frameHeader, payload encodable) error {
-	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-frameHeaderSize+len(getUnencodedBytes(payload).Data)))
 	frame[4], frame[5] = byte(header.kind), byte(header.code)
 	binary.LittleEndian.PutUint32(frame[6:], header.method)
 	binary.LittleEndian.PutUint32(frame[10:], uint32(min(header.timeout.Milliseconds(), 1<<32-1)))
@@ -71,7 +75,7 @@ func encodeFrame(frame []byte, header frameHeader, payload encodable) error {
 	return err
 }
 
-// frameReader decodes frames. Each payload is a new allocation that the receiver owns.
+// frameReader decodes frames. The receiver owns each payload.
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderSize]byte
@@ -86,7 +90,8 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 	if size > MaxMessageSize {
 		return frameHeader{}, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, MaxMessageSize)
 	}
-	payload := make([]byte, size)
+	callID := binary.LittleEndian.Uint64(r.header[14:])
+	payload, buffer := allocatePayload(callID, size)
 	_, err := io.ReadFull(r.source, payload)
 	if err == nil && size != sizeField {
 		payload, err = decompressPayload(payload)
@@ -96,6 +101,7 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 		code:    Code(r.header[5]),
 		method:  binary.LittleEndian.Uint32(r.header[6:]),
 		timeout: time.Duration(binary.LittleEndian.Uint32(r.header[10:])) * time.Millisecond,
-		callID:  binary.LittleEndian.Uint64(r.header[14:]),
+		callID:  callID,
+		buffer:  buffer,
 	}, payload, err
 }

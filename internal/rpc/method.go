@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/counter"
 )
 
@@ -32,8 +33,8 @@ type Method[Request, Response any] struct {
 	id    uint32
 	name  string
 	class Class
-	// isUnmonitored is set by WithoutPings.
-	isUnmonitored bool
+	// callBits are set in the ID of each call.
+	callBits uint64
 	// audience and authorize are set in authorization.go.
 	audience  audience
 	authorize func(from NodeID, request *Request) error
@@ -54,7 +55,7 @@ func NewMethod[Request, Response any, _ Message[Request], _ Message[Response]](n
 // A pending call does not make the transport ping the peer, so a silent one fails it only after the keep-alive interval.
 func (m *Method[Request, Response]) WithoutPings() *Method[Request, Response] {
 	unmonitored := *m
-	unmonitored.isUnmonitored = true
+	unmonitored.callBits |= unmonitoredCallBit
 	return &unmonitored
 }
 
@@ -75,7 +76,7 @@ func decodeMessage[T any](payload []byte, methodName string) (*T, error) {
 // Call sends request and waits. It fails with Unreachable if ctx ends or the
 // connection breaks or stays silent for 3 s (Bulk: 6 s). A slow handler does not break it.
 func (m *Method[Request, Response]) Call(ctx context.Context, t *Transport, node NodeID, request *Request) (*Response, error) {
-	header := frameHeader{method: m.id}
+	header := frameHeader{method: m.id, callID: m.callBits}
 	if deadline, ok := ctx.Deadline(); ok {
 		// Rounded up, so that the handler's deadline never precedes the caller's.
 		header.timeout = max(time.Until(deadline), 0) + time.Millisecond
@@ -90,18 +91,15 @@ func (m *Method[Request, Response]) Call(ctx context.Context, t *Transport, node
 			err     error
 		}
 		outcomes := make(chan outcome, 1)
-		callID, err := connection.startCall(header, m.isUnmonitored, any(request).(encodable), func(payload []byte, err error) {
-			outcomes <- outcome{payload, err}
+		callID, err := connection.startCall(header, any(request).(encodable), func(payload chunkpool.Slice, err error) {
+			outcomes <- outcome{payload.Data, err}
 		})
 		if err != nil {
 			return nil, err
 		}
 		select {
 		case received := <-outcomes:
-			if received.err != nil {
-				return nil, received.err
-			}
-			return decodeMessage[Response](received.payload, m.name)
+			return m.decodeResponse(received.payload, received.err)
 		case <-ctx.Done():
 			connection.removeCall(callID)
 		}
@@ -112,19 +110,29 @@ func (m *Method[Request, Response]) Call(ctx context.Context, t *Transport, node
 // Start encodes and queues request without blocking. done runs exactly once, never on the caller's
 // goroutine, and must not block. There is no timeout other than the failure of the connection.
 func (m *Method[Request, Response]) Start(t *Transport, node NodeID, request *Request, done func(*Response, error)) {
-	connection, err := t.getConnection(node, m.class)
-	if err == nil {
-		_, err = connection.startCall(frameHeader{method: m.id}, m.isUnmonitored, any(request).(encodable), func(payload []byte, err error) {
-			if err != nil {
-				done(nil, err)
-				return
-			}
-			done(decodeMessage[Response](payload, m.name))
-		})
-	}
+	err := m.startCall(t, node, 0, any(request).(encodable), func(payload chunkpool.Slice, err error) {
+		done(m.decodeResponse(payload.Data, err))
+	})
 	if err != nil {
 		go done(nil, err)
 	}
+}
+
+func (m *Method[Request, Response]) startCall(
+	t *Transport, node NodeID, callBits uint64, request encodable, complete completion,
+) error {
+	connection, err := t.getConnection(node, m.class)
+	if err == nil {
+		_, err = connection.startCall(frameHeader{method: m.id, callID: m.callBits | callBits}, request, complete)
+	}
+	return err
+}
+
+func (m *Method[Request, Response]) decodeResponse(payload []byte, callErr error) (*Response, error) {
+	if callErr != nil {
+		return nil, callErr
+	}
+	return decodeMessage[Response](payload, m.name)
 }
 
 // Send queues a one-way message without blocking. The message may be lost.

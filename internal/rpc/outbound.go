@@ -11,10 +11,12 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/chunkpool"
 )
 
 // completion receives a call's response payload or error. It must not block.
-type completion func(payload []byte, err error)
+type completion func(payload chunkpool.Slice, err error)
 
 // unmonitoredCallBit marks the ID of a call that causes no pings.
 const unmonitoredCallBit = 1 << 63
@@ -127,9 +129,9 @@ func (c *outboundConnection) readResponses(stream *stream) error {
 		switch {
 		case complete == nil: // The caller's context has ended.
 		case header.code == OK:
-			complete(payload, nil)
+			complete(chunkpool.Slice{Data: payload, Buffer: header.buffer}, nil)
 		default:
-			complete(nil, &Error{Code: header.code, err: errors.New(string(payload))})
+			complete(chunkpool.Slice{}, &Error{Code: header.code, err: errors.New(string(payload))})
 		}
 	}
 }
@@ -145,21 +147,21 @@ func (c *outboundConnection) failCalls(cause error) {
 	c.calls, c.err = nil, err
 	c.mutex.Unlock()
 	for _, complete := range calls {
-		complete(nil, err)
+		complete(chunkpool.Slice{}, err)
 	}
 }
 
-// startCall queues a request. complete runs exactly once unless an error is returned or the call is removed.
-func (c *outboundConnection) startCall(header frameHeader, isUnmonitored bool, request encodable, complete completion) (uint64, error) {
+// startCall queues a request, whose header.callID has only its flag bits.
+// complete runs exactly once unless an error is returned or the call is removed.
+func (c *outboundConnection) startCall(header frameHeader, request encodable, complete completion) (uint64, error) {
 	c.mutex.Lock()
 	if c.err != nil {
 		c.mutex.Unlock()
 		return 0, c.err
 	}
 	c.lastCallID++
-	header.kind, header.callID = requestFrame, c.lastCallID
-	if isUnmonitored {
-		header.callID |= unmonitoredCallBit
+	header.kind, header.callID = requestFrame, header.callID|c.lastCallID
+	if header.callID&unmonitoredCallBit != 0 {
 		c.unmonitoredCount++
 	}
 	c.calls[header.callID] = complete

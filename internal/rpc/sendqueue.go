@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/counter"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -43,10 +44,16 @@ func releaseBuffer(buffer []byte) {
 	}
 }
 
+// queuedBuffer is encoded frames, and the attachment of the last one.
+type queuedBuffer struct {
+	frames     []byte
+	attachment chunkpool.Slice
+}
+
 // sendQueue holds the encoded frames of one connection, in order.
 type sendQueue struct {
 	mutex     sync.Mutex
-	buffers   [][]byte
+	buffers   []queuedBuffer
 	byteCount int
 	// wake announces the first frame.
 	wake chan struct{}
@@ -66,9 +73,9 @@ func (t *Transport) newSendQueue() *sendQueue {
 // enqueueFrame encodes a frame without blocking on the network. Pings, pongs and
 // errors are exempt from the bound: each answers something that the peer sent.
 func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
-	payloadSize := payload.SizeVT()
-	if payloadSize > MaxMessageSize {
-		return Errorf(Invalid, "message of %d bytes exceeds the limit of %d", payloadSize, MaxMessageSize)
+	payloadSize, attachment := payload.SizeVT(), getUnencodedBytes(payload)
+	if messageSize := payloadSize + len(attachment.Data); messageSize > MaxMessageSize {
+		return Errorf(Invalid, "message of %d bytes exceeds the limit of %d", messageSize, MaxMessageSize)
 	}
 	size := frameHeaderSize + payloadSize
 	var largeFrame []byte
@@ -85,7 +92,7 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.byteCount+size > maxQueuedBytes && payloadSize > 0 && header.code == OK {
+	if q.byteCount+size+len(attachment.Data) > maxQueuedBytes && payloadSize > 0 && header.code == OK {
 		return Errorf(Overloaded, "send queue holds %d bytes; the limit is %d", q.byteCount, maxQueuedBytes)
 	}
 	if largeFrame != nil {
@@ -93,35 +100,48 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 	} else if err := q.appendSmallFrame(size, header, payload); err != nil {
 		return err
 	}
+	attachment.Buffer.Retain()
+	q.buffers[len(q.buffers)-1].attachment = attachment
 	if q.byteCount == 0 && !q.cork.holdQueue(q) {
 		wait.Notify(q.wake)
 	}
-	q.byteCount += size
+	q.byteCount += size + len(attachment.Data)
+	return nil
+}
+
+// findRoom returns the last buffer if it can take size more bytes, or else nil.
+func (q *sendQueue) findRoom(size int) *queuedBuffer {
+	if len(q.buffers) == 0 {
+		return nil
+	}
+	if last := &q.buffers[len(q.buffers)-1]; last.attachment.Data == nil && len(last.frames)+size <= cap(last.frames) {
+		return last
+	}
 	return nil
 }
 
 // appendEncodedFrame copies a frame that fits in the last buffer, since each buffer costs a system call.
 func (q *sendQueue) appendEncodedFrame(frame []byte) {
-	if last := len(q.buffers) - 1; last >= 0 && len(frame) <= min(cap(q.buffers[last])-len(q.buffers[last]), smallBufferSize) {
-		q.buffers[last] = append(q.buffers[last], frame...)
+	if last := q.findRoom(len(frame)); last != nil && len(frame) <= smallBufferSize {
+		last.frames = append(last.frames, frame...)
 		releaseBuffer(frame)
 	} else {
-		q.buffers = append(q.buffers, frame)
+		q.buffers = append(q.buffers, queuedBuffer{frames: frame})
 	}
 }
 
 func (q *sendQueue) appendSmallFrame(size int, header frameHeader, payload encodable) error {
-	last := len(q.buffers) - 1
-	if last < 0 || len(q.buffers[last])+size > cap(q.buffers[last]) {
-		q.buffers = append(q.buffers, allocateBuffer(0))
-		last++
+	last := q.findRoom(size)
+	if last == nil {
+		q.buffers = append(q.buffers, queuedBuffer{frames: allocateBuffer(0)})
+		last = &q.buffers[len(q.buffers)-1]
 	}
-	start := len(q.buffers[last])
-	extended := q.buffers[last][:start+size]
+	start := len(last.frames)
+	extended := last.frames[:start+size]
 	if err := encodeFrame(extended[start:], header, payload); err != nil {
 		return err
 	}
-	q.buffers[last] = extended
+	last.frames = extended
 	return nil
 }
 
@@ -130,7 +150,7 @@ func (q *sendQueue) writeFrames(ctx context.Context, stream *stream) error {
 	q.writeMutex.Lock()
 	q.stream = stream
 	q.writeMutex.Unlock()
-	var buffers [][]byte
+	var buffers []queuedBuffer
 	for {
 		select {
 		case <-ctx.Done():
@@ -145,7 +165,7 @@ func (q *sendQueue) writeFrames(ctx context.Context, stream *stream) error {
 }
 
 // flush writes all that is queued. It reuses previous, the result of the preceding call.
-func (q *sendQueue) flush(previous [][]byte) (buffers [][]byte, err error) {
+func (q *sendQueue) flush(previous []queuedBuffer) (buffers []queuedBuffer, err error) {
 	q.writeMutex.Lock()
 	defer q.writeMutex.Unlock()
 	if q.unwritten != nil {
@@ -159,11 +179,12 @@ func (q *sendQueue) flush(previous [][]byte) (buffers [][]byte, err error) {
 	buffers, q.buffers, q.byteCount = q.buffers, previous[:0], 0
 	q.mutex.Unlock()
 	for index, buffer := range buffers {
-		if err := q.stream.writeBuffer(buffer); err != nil {
+		if err := q.stream.writeBuffer(buffer.frames, buffer.attachment.Data); err != nil {
 			return nil, err
 		}
-		releaseBuffer(buffer)
-		buffers[index] = nil
+		releaseBuffer(buffer.frames)
+		buffer.attachment.Buffer.Release()
+		buffers[index] = queuedBuffer{}
 	}
 	return buffers, nil
 }

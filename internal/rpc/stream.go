@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,39 +25,18 @@ const (
 
 var errOtherVersion = errors.New("refused a node of another version")
 
-// socket lies under TLS, which would make a system call for each 16 KiB record.
+// socket saves the system call that TLS would make for each record, in both directions.
 type socket struct {
-	net.Conn
+	rawtcp.RecordConn
 	reader *bufio.Reader
 	// readCount increments whenever bytes arrive.
 	readCount atomic.Uint64
-	// records, if not nil, collects the output of one writeBuffer call.
-	// The mutex is there because the TLS reader can write an alert.
-	records      []byte
-	recordsMutex sync.Mutex
 }
 
 func (s *socket) Read(buffer []byte) (int, error) {
 	count, err := s.reader.Read(buffer)
 	s.readCount.Add(1)
 	return count, err
-}
-
-func (s *socket) Write(record []byte) (int, error) {
-	s.recordsMutex.Lock()
-	defer s.recordsMutex.Unlock()
-	if s.records == nil {
-		return s.Conn.Write(record)
-	}
-	s.records = append(s.records, record...)
-	return len(record), nil
-}
-
-func (s *socket) swapRecords(records []byte) []byte {
-	s.recordsMutex.Lock()
-	defer s.recordsMutex.Unlock()
-	records, s.records = s.records, records
-	return records
 }
 
 // stream is an authenticated byte stream to a peer.
@@ -93,7 +71,7 @@ func (t *Transport) newStream(connection net.Conn) *stream {
 	if t.config.UsesRawTCP {
 		connection = rawtcp.Wrap(connection)
 	}
-	s := &socket{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferSize)}
+	s := &socket{RecordConn: rawtcp.RecordConn{Conn: connection}, reader: bufio.NewReaderSize(connection, readBufferSize)}
 	simulated, _ := connection.(SimulatedConn)
 	return &stream{socket: s, plaintext: s, frames: frameReader{source: s}, simulated: simulated}
 }
@@ -127,26 +105,35 @@ func (s *stream) performHandshake(ctx context.Context, secure net.Conn, own gree
 	return received, cmp.Or(own.Identity.checkCompatible(received), own.History.checkCompatible(received))
 }
 
-// maxRecordSize is the plaintext limit of one TLS record.
-const maxRecordSize = 16 << 10
+// maxWriteSize keeps the records of one system call in the CPU's cache.
+const maxWriteSize = 256 << 10
 
-// writeBuffer encrypts buffer and writes it with one system call.
-func (s *stream) writeBuffer(buffer []byte) error {
-	if len(buffer) <= maxRecordSize {
-		_, err := s.plaintext.Write(buffer)
+// writeBuffer encrypts and writes frames, and then attachment.
+func (s *stream) writeBuffer(frames, attachment []byte) error {
+	if len(frames) <= rawtcp.MaxRecordSize && attachment == nil {
+		_, err := s.plaintext.Write(frames)
 		return err
 	}
-	records, err := s.encryptBuffer(buffer)
-	if err == nil {
-		_, err = s.socket.Conn.Write(records)
+	for len(frames)+len(attachment) > 0 {
+		piece := attachment[:min(len(attachment), maxWriteSize)]
+		records, err := s.encryptBuffers(frames, piece)
+		if err == nil {
+			_, err = s.socket.Conn.Write(records)
+		}
+		if releaseBuffer(records); err != nil {
+			return err
+		}
+		frames, attachment = nil, attachment[len(piece):]
 	}
-	releaseBuffer(records)
-	return err
+	return nil
 }
 
-// encryptBuffer returns the TLS records of buffer, which must be the next bytes that are written to the socket.
-func (s *stream) encryptBuffer(buffer []byte) (records []byte, err error) {
-	s.socket.swapRecords(allocateBuffer(len(buffer) + len(buffer)/256 + 64)[:0]) // 22 bytes of overhead for each record
-	_, err = s.plaintext.Write(buffer)
-	return s.socket.swapRecords(nil), err
+// encryptBuffers returns the TLS records of first and second, which must be the next bytes that are written to the socket.
+func (s *stream) encryptBuffers(first, second []byte) (records []byte, err error) {
+	size := len(first) + len(second)
+	s.socket.SwapRecords(allocateBuffer(size + size/256 + 64)[:0]) // 22 bytes of overhead for each record
+	if _, err = s.plaintext.Write(first); err == nil && len(second) > 0 {
+		_, err = s.plaintext.Write(second)
+	}
+	return s.socket.SwapRecords(nil), err
 }
