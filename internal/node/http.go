@@ -23,7 +23,6 @@ import (
 	"github.com/mobula-store/mobula/internal/gateway/console"
 	"github.com/mobula-store/mobula/internal/gateway/monitor"
 	"github.com/mobula-store/mobula/internal/gateway/s3"
-	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -143,7 +142,8 @@ func (n *Node) startProfiler() error {
 // serveHTTP serves handler until the node closes. Requests in progress then have drain to finish.
 func (n *Node) serveHTTP(name string, listener net.Listener, drain time.Duration, handler http.Handler) {
 	server := &http.Server{
-		Handler: admission.LimitIdleTime(handler), ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout, ConnContext: invocation.RecordConnection,
+		Handler: admission.LimitIdleTime(batchRecords(handler)), ConnContext: describeConnection,
+		ReadHeaderTimeout: readHeaderTimeout, IdleTimeout: idleTimeout,
 		ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn), ConnState: admission.NewConnectionLimiter().RecordState,
 	}
 	n.runListener(name, func() error {

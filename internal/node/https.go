@@ -8,6 +8,7 @@ import (
 	"net"
 
 	"github.com/mobula-store/mobula/internal/pki"
+	"github.com/mobula-store/mobula/internal/rawtcp"
 )
 
 // secureHTTPListener adds TLS to the gateway's listener if a certificate is
@@ -29,7 +30,7 @@ func (n *Node) secureHTTPListener() error {
 		return err
 	}
 	n.certificates = append(n.certificates, source)
-	config.HTTPListener = tls.NewListener(config.HTTPListener, &tls.Config{
+	config.HTTPListener = tls.NewListener(rawtcp.NewRecordListener(config.HTTPListener), &tls.Config{
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) { return source.GetConfig(), nil },
 	})
 	return nil
