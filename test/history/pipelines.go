@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/imagefile/imagetest"
 )
 
 const (
@@ -25,15 +27,24 @@ var (
 )
 
 // startPipelineClients starts a client whose jobs publish files, and each reuse the previous one, and a client whose jobs split a text.
-func (w *Workload) startPipelineClients(g *group) {
+func (w *Workload) startPipelineClients(g *group, withImages bool) {
 	bucket, previousID := w.recorder.history.Bucket, ""
-	directory, hasReused := "", false
+	directory, image, hasReused := "", "", false
 	w.startClient(jobInterval, func(random *rand.Rand) bool {
 		job := w.newJob(filesShape)
 		// Jobs keep their directory until one has reused a result. The writers leave it, so that does not depend on their speed.
 		if hasReused || previousID == "" {
-			directory = g.getDirectory()
+			directory, image = g.getDirectory(), ""
 		}
+		// Until then they run in an image, because the change of any file of the host would prevent the reuse.
+		if withImages && !hasReused && image == "" {
+			name := w.newUniqueKey("", "programs")
+			if w.addProgramImage(name, "bash", "md5sum", "mkdir", "sleep", "tee") != nil {
+				return false
+			}
+			image = name
+		}
+		job.Spec.Image = image
 		job.Spec.Inputs = []string{client.FormatURL(bucket, directory)}
 		job.Spec.Publish, job.Spec.Reuse = client.FormatURL(bucket, w.newUniqueKey(OutputPrefix, "published")+"/"), previousID
 		isAccepted := w.completeJob(job, random)
@@ -55,6 +66,18 @@ func (w *Workload) startPipelineClients(g *group) {
 		job.Spec.SplitBytes, job.Spec.RecordLines = 1024+random.Int64N(2048), recordLineCount
 		return w.completeJob(job, random)
 	})
+}
+
+func (w *Workload) addProgramImage(name string, programs ...string) error {
+	root, err := os.MkdirTemp("", "history-image-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(root)
+	if err = imagetest.CopyPrograms(root, programs...); err == nil {
+		_, err = w.recorder.Failover.AddImage(w.stopping, name, client.ImageSource{Location: root})
+	}
+	return err
 }
 
 func (job *Job) hasReusedResult() bool { return job.Error == "" && job.Status.ReusedCount > 0 }

@@ -121,7 +121,7 @@ func (r *Recorder) StartWorkload(ctx context.Context, config WorkloadConfig) *Wo
 				w.startClient(streamJobInterval, w.runStreamJob)
 			}
 			if config.WithJobs {
-				w.startPipelineClients(g)
+				w.startPipelineClients(g, config.WithImages)
 				w.startTableClient()
 				w.startClient(jobInterval, w.runJobChain)
 				for _, shape := range jobShapes {

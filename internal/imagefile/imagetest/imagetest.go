@@ -4,6 +4,8 @@ package imagetest
 import (
 	"archive/tar"
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -55,21 +57,32 @@ func WriteFile(t testing.TB, path, content string) {
 
 var libraryPattern = regexp.MustCompile(`/\S+`)
 
-// BuildRoot returns a directory with this machine's programs in /bin, and the libraries that they need.
+// BuildRoot returns a new directory that CopyPrograms has filled.
 func BuildRoot(t testing.TB, programs ...string) string {
 	root := t.TempDir()
-	copyFile := func(source, target string) {
-		content, err := os.ReadFile(source)
-		require.NoError(t, err)
-		WriteFile(t, root+target, string(content))
-	}
+	require.NoError(t, CopyPrograms(root, programs...))
+	return root
+}
+
+// CopyPrograms copies this machine's programs to /bin of root, with the libraries that they need.
+func CopyPrograms(root string, programs ...string) error {
+	sources := map[string]string{}
 	for _, program := range programs {
-		copyFile("/usr/bin/"+program, "/bin/"+program)
+		sources["/bin/"+program] = "/usr/bin/" + program
 		libraries, err := exec.Command("ldd", "/usr/bin/"+program).Output()
-		require.NoError(t, err)
+		if err != nil {
+			return fmt.Errorf("ldd %s: %w", program, err)
+		}
 		for _, library := range libraryPattern.FindAllString(string(libraries), -1) {
-			copyFile(library, library)
+			sources[library] = library
 		}
 	}
-	return root
+	for target, source := range sources {
+		content, err := os.ReadFile(source)
+		err = errors.Join(err, os.MkdirAll(filepath.Dir(root+target), 0o755), os.WriteFile(root+target, content, 0o755))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
