@@ -40,8 +40,8 @@ A store remembers the copies that are *not* attested, so its table holds 20 ms o
 ## The model
 
 `test/model/parallel_commit.pml` now has the chain, the loss of either site, restarts with and without the disk, and a retry. Its invariant no longer excepts the unverified state.
-The first version had 22.5 million states, and its 25 broken variants took 17 CPU minutes. Two resolvers now meet only in histories without a restart, a retry or a successor,
-which leaves 1.1 million states and one CPU minute. The full product passed once.
+The first version had 22.5 million states, and its 25 broken variants took 17 CPU minutes. In those variants, two resolvers now meet only in histories without a restart, a retry or a successor,
+which leaves 1.1 million states and one CPU minute. The correct model is searched whole: 26.9 million states, in about 200 s and 2.4 GB.
 
 ## Measurements
 

@@ -57,12 +57,13 @@ func TestModels(t *testing.T) {
 }
 
 // checkModel requires that the model holds, and that it fails with each of its BUG_ macros.
+// SHORT_SEARCH lets a model leave out histories, which can only hide a failure that the test expects.
 func checkModel(t *testing.T, path string) {
 	source, err := os.ReadFile(path)
 	require.NoError(t, err)
 	t.Run("correct", func(t *testing.T) {
 		t.Parallel()
-		report := runVerifier(t, source, "-O1")
+		report := runVerifier(t, source, "-O2")
 		t.Log(report)
 		require.Contains(t, report, "errors: 0")
 		require.NotRegexp(t, "Search not completed|max search depth too small", report)
@@ -72,7 +73,7 @@ func checkModel(t *testing.T, path string) {
 	for _, bug := range bugs {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
-			require.Contains(t, runVerifier(t, source, "-O0", "-D"+bug), "assertion violated")
+			require.Contains(t, runVerifier(t, source, "-O0", "-DSHORT_SEARCH", "-D"+bug), "assertion violated")
 		})
 	}
 }

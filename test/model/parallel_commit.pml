@@ -44,12 +44,17 @@ byte lost_copy_count;
 byte minimum_version;
 
 /*
- * The process ID of the next resolver. To keep the search short, a second resolver starts only in a history
+ * The process ID of the next resolver. With SHORT_SEARCH, a second resolver starts only in a history
  * without a retry, a successor and a restart, and none of those begins after it.
  */
 byte next_resolver = 2;
-#define HAS_ONE_RESOLVER (next_resolver < 4)
+#ifdef SHORT_SEARCH
+#define ALLOWS_EVERY_EVENT (next_resolver < 4)
 #define IS_PLAIN_HISTORY (!is_retry_applied && !is_successor_queued && current_version < 2 && !is_restarted[0] && !is_restarted[1])
+#else
+#define ALLOWS_EVERY_EVENT true
+#define IS_PLAIN_HISTORY true
+#endif
 
 #define IS_EXECUTED (state == FINALIZED || state == UNVERIFIED)
 #define LOSS_COUNT (is_disk_lost + is_site_lost[0] + is_site_lost[1])
@@ -131,8 +136,8 @@ inline lose_site(site) { is_site_lost[site] = true; is_refused[site] = false; is
 
 /* The events of one site: a fault, or the collection of an orphan. */
 #define SITE_EVENTS(site) \
-  :: d_step { HAS_ONE_RESOLVER && !is_restarted[site] && !is_site_lost[site] -> restart_node(site) } \
-  :: d_step { HAS_ONE_RESOLVER && !is_disk_lost && !is_site_lost[site] -> restart_node(site); is_disk_lost = true; lose_copies(site, 1) } \
+  :: d_step { ALLOWS_EVERY_EVENT && !is_restarted[site] && !is_site_lost[site] -> restart_node(site) } \
+  :: d_step { ALLOWS_EVERY_EVENT && !is_disk_lost && !is_site_lost[site] -> restart_node(site); is_disk_lost = true; lose_copies(site, 1) } \
   :: d_step { !is_site_lost[0] && !is_site_lost[1] -> lose_site(site) } \
   :: d_step { is_ticket_closed && !IS_REFERENCED(site, NAMED) -> stored = stored & ~(1 << COPY(site, NAMED)) }
 
@@ -174,16 +179,16 @@ active proctype environment() {
      }
   /* The retry has its own copies in both sites. It waits behind the staged record, and is answered by an executed one. */
 #ifdef BUG_RETRY_OVERTAKES_STAGED
-  :: d_step { HAS_ONE_RESOLVER && !is_retry_applied && !IS_EXECUTED ->
+  :: d_step { ALLOWS_EVERY_EVENT && !is_retry_applied && !IS_EXECUTED ->
 #else
-  :: d_step { HAS_ONE_RESOLVER && !is_retry_applied && !IS_EXECUTED && state != STAGED ->
+  :: d_step { ALLOWS_EVERY_EVENT && !is_retry_applied && !IS_EXECUTED && state != STAGED ->
 #endif
        is_retry_applied = true; current_version = 1; raise_minimum(1)
      }
   /* The writer closes its ticket, or is expired. */
   :: is_ticket_closed = true
   /* Version 2 starts after version 1 is confirmed, and is confirmed once it has executed. */
-  :: d_step { HAS_ONE_RESOLVER && is_confirmed && current_version != 2 ->
+  :: d_step { ALLOWS_EVERY_EVENT && is_confirmed && current_version != 2 ->
        if
 #ifndef BUG_ORDER_BY_FINALIZATION
        :: state == STAGED -> is_successor_queued = true
