@@ -431,6 +431,9 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 		b.addList(command.Cond, condition)
 		b.addList(command.Do, loopBody)
 	case *syntax.ForClause:
+		if header, isArithmetic := command.Loop.(*syntax.CStyleLoop); isArithmetic {
+			b.addLoopHeader(header, at)
+		}
 		b.addList(command.Do, loopBody)
 	case *syntax.CaseClause:
 		for _, item := range command.Items {
@@ -454,6 +457,21 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 		b.addSubshell(getStartOffset(command.Stmt), getEndOffset(command.Stmt), untested, func(inner position) { b.addForeground(command.Stmt, inner) })
 	}
 	b.addSubstitutions(stage, at)
+}
+
+// addLoopHeader makes an error in the header an expansion error. Bash would only end the loop, with a status that its
+// body may have too. That error skips the following statements, so a command that may handle the status keeps it.
+func (b *scriptBuilder) addLoopHeader(header *syntax.CStyleLoop, at position) {
+	if at.tested == alwaysTested || b.disablesErrexit {
+		return
+	}
+	for _, expression := range []syntax.ArithmExpr{header.Init, header.Cond, header.Post} {
+		// Bash 5.2 can crash on a substitution in nested arithmetic.
+		if expression != nil && !hasSubstitution(expression) {
+			b.insert(expression.Pos().Offset(), "$(( ")
+			b.insert(expression.End().Offset(), " ))")
+		}
+	}
 }
 
 // formatFunctionBody returns the text around a function's body, which sets the function's bit of _mb_called.
@@ -533,6 +551,15 @@ func findArithmetic(stage *syntax.Stmt) []syntax.Node {
 		}
 		return false
 	})
+}
+
+func hasSubstitution(root syntax.Node) bool {
+	for node := range syntax.Preorder(root) {
+		if _, ok := node.(*syntax.CmdSubst); ok {
+			return true
+		}
+	}
+	return false
 }
 
 func countCaseItems(root syntax.Node) (count int) {

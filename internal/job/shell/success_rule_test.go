@@ -42,6 +42,20 @@ func TestAndListTestsOnlyPredicates(t *testing.T) {
 	})
 }
 
+func TestErrorInALoopHeaderFails(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"n=08; for ((i=n; i<10; i++)); do echo $i; done; echo end", "status 1"},
+		{"n=08; for ((i=0; i<$n; i++)); do echo $i; done\necho end", "status 1"},
+		{"f() { for ((i=2; ; i=4/(i-2))); do echo $i; done; }; f; echo end", "status 1"},
+		{"n=08; for ((; n;)); do :; done | wc -l", "status 1"},
+		{"n=08; for ((; n;)); do :; done 2>/dev/null || echo invalid", ""},
+		{"set +e; n=08; for ((; n;)); do :; done 2>/dev/null; echo $?", ""},
+		{`for (((i=0),j=9;(i)<3&&j>"1";++i,j--)); do echo $i $j; done; for ((;;)); do break; done`, ""},
+		{"for ((a[1]=2; a[1]; a[1]--)) { echo ${a[1]}; }", ""},
+		{"echo `for ((i=0; i<\\$(echo 2); i++)); do echo $i; done` $(for ((i=$#; i<2; i+=1)); do echo $i; done)", ""},
+	})
+}
+
 func TestPipefailAndTestsHideNoReadError(t *testing.T) {
 	runRuleCases(t, []ruleCase{
 		{"set -euo pipefail; zcat | grep -c X || true", "zcat (stage 1 of 2)"},
