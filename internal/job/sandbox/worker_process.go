@@ -245,7 +245,9 @@ func (w *workerProcess) serveTask() (isAlive bool, err error) {
 	w.describeTask(reply)
 	hasSmallOutputs := output.size <= maxInlineOutputBytes && !reply.HasOutputFiles
 	w.task, w.hasShortTasks = nil, hasSmallOutputs && time.Since(e.watchdog.start) < maxShortTaskDuration
-	return w.isAlive() && w.pipes.stdin >= 0, w.server.finishTask(task, reply, output)
+	// What follows the answer has been printed between two tasks.
+	isReusable := w.pipes.stdin >= 0 && bytes.IndexByte(w.pipes.printed, '\n') == len(w.pipes.printed)-1
+	return w.isAlive() && isReusable, w.server.finishTask(task, reply, output)
 }
 
 // waitForAnswer sends the task. It reports whether the worker has printed a line before its end or a limit, or anything

@@ -44,7 +44,7 @@ func newProtocolFailure(format string, arguments ...any) *sandboxpb.Failure {
 }
 
 // parseAnswer takes all that the worker has printed during the task with id. It returns the failure that the worker has
-// reported, or the one of a text that is no answer.
+// reported, or the one of a first line that is no answer.
 func parseAnswer(printed []byte, id string) (reported, violation *sandboxpb.Failure) {
 	var answer struct {
 		// An ID consists of digits, so it may come back as a string or as a number.
@@ -52,15 +52,14 @@ func parseAnswer(printed []byte, id string) (reported, violation *sandboxpb.Fail
 		Status  *int            `json:"status"`
 		Message json.RawMessage `json:"message"`
 	}
-	line, stray, isComplete := bytes.Cut(printed, []byte("\n"))
+	line, rest, isComplete := bytes.Cut(printed, []byte("\n"))
 	err := json.Unmarshal(line, &answer)
 	if isValid := err == nil && answer.ID.String() == id && answer.Status != nil; !isValid || !isComplete {
-		stray = printed
-	}
-	if len(stray) > 0 {
-		stray, _, _ = bytes.Cut(stray, []byte("\n"))
 		return nil, newProtocolFailure(`the worker has printed %.200q on stdout, which is only for the line `+
-			`{"id": %q, "status": NUMBER}; write the output to output_file, and messages to stderr`, stray, id)
+			`{"id": ID, "status": NUMBER} with its task's ID; write the output to output_file, and messages to stderr`, line)
+	}
+	if bytes.HasPrefix(rest, []byte("{")) && bytes.Contains(rest, []byte(id)) {
+		return nil, newProtocolFailure("the worker has printed two answers for one task")
 	}
 	if *answer.Status == 0 {
 		return nil, nil

@@ -153,7 +153,7 @@ func TestWorkerFailureEndsOnlyItsTask(t *testing.T) {
 		{`print()`, api.NonZeroExit, "printed", false},
 		{`answer["id"] = "1"`, api.NonZeroExit, "printed", false},
 		{`del answer["status"]`, api.NonZeroExit, "printed", false},
-		{`print(json.dumps(answer))`, api.NonZeroExit, "printed", false},
+		{`print(json.dumps(answer))`, api.NonZeroExit, "two answers", false},
 		{`sys.stdout.write("x" * 3000000); time.sleep(60)`, api.NonZeroExit, "printed", false},
 		{`sys.exit(0)`, api.NonZeroExit, "without answering", false},
 		{`raise KeyError`, api.NonZeroExit, "status 1", false},
@@ -193,10 +193,13 @@ func TestWorkerTaskIsNotFailedByAnEarlierOne(t *testing.T) {
 		w := f.newWorker(Spec{Limits: Limits{MemoryBytes: 200 << 20, DiskBytes: 20 << 20}})
 		for _, run := range workerRuns {
 			for _, after := range []string{"print(1, flush=True)", "sys.exit(0)", "os.abort()"} {
-				// The task itself fails if this happens before its answer has been read.
+				// The task itself fails if a crash precedes the read of its answer.
 				run(w, fmt.Sprintf(`after = "time.sleep(0.05); %s"`, after), textInput)
 				w.getPID(run)
 			}
+			pid := w.getPID(run)
+			w.requireSuccess(run, `os.write(1, (json.dumps(answer) + "\nfinished\n").encode()); time.sleep(60)`)
+			require.NotEqual(f, pid, w.getPID(run))
 			for range 3 {
 				w.requireSuccess(run, `kept.append(b"x" * (120 << 20))`)
 				w.requireSuccess(run, `write("/tmp/" + task["id"], "x" * (12 << 20))`)
