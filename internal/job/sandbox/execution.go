@@ -259,11 +259,12 @@ func (e *Execution) enforceLimits() (err error) {
 	e.endDelegationIfDue()
 	failure, err := e.watchdog.check()
 	e.setThrottled(e.watchdog.cpuDebt > cpuBurst && len(e.processes)+len(e.streams) > 0)
+	// The watchdog cannot tell the descriptors that the runner has sent to a resident from the task's own.
+	code := failure.GetCode()
+	mayBeSpurious := e.isProvisional && (code == string(api.DiskLimitExceeded) || code == scratchFaultCode)
 	if failure == nil && e.hasNewProcesses {
 		failure = e.checkFreeSpace()
 	}
-	// The watchdog cannot tell the descriptors that the runner has sent to a resident from the task's own.
-	mayBeSpurious := e.isProvisional && failure.GetCode() == string(api.DiskLimitExceeded)
 	// Stages that run one after another may wait, or work on, where concurrent ones would have ended. A batch holds up other tasks.
 	isBounded := e.isSequential || e.isBatched || e.delegation.isUsed
 	if mayBeSpurious || isBounded && (failure != nil || time.Since(e.watchdog.start) > maxSequentialDuration) {

@@ -74,9 +74,13 @@ func TestDiskLimit(t *testing.T) {
 
 func TestScratchLeavesTheReserve(t *testing.T) {
 	t.Parallel()
-	s := newFixture(t, Config{ReserveBytes: getFreeBytes(t) * 3 / 2}).newSandbox(Spec{})
-	s.requireFailure("head -c 2M /dev/zero >file; sleep 100", api.DiskLimitExceeded, "must keep")
-	s.requireOutput("echo small >file; sleep 0.05", "")
+	f := newFixture(t, Config{ReserveBytes: getFreeBytes(t) * 3 / 2})
+	f.newSandbox(Spec{}).requireOutput("echo small >file; sleep 0.05", "")
+	// The shortage is the node's, so the attempt has no result.
+	for _, command := range []string{"head -c 2M /dev/zero >f; sleep 100", "ln -s $MOBULA_INPUT_FILE /output/link"} {
+		_, err := f.newSandbox(Spec{}).RunTask(t.Context(), f.newDiskTask(command, make([]byte, 2<<20)))
+		require.ErrorIs(t, err, unix.ENOSPC, command)
+	}
 }
 
 // A check can meet the descriptors that the runner has sent to a persistent process.
@@ -111,7 +115,8 @@ func TestDeletedMappedFilesLeaveTheReserve(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{ReserveBytes: getFreeBytes(t) * 3 / 2}).newSandbox(Spec{})
 	s.requirePrograms("perl")
-	s.requireFailure(formatMappingCommand(1, 8<<20, 4096), api.DiskLimitExceeded, "must keep")
+	_, err := s.RunTask(t.Context(), newTask(formatMappingCommand(1, 8<<20, 4096), nil))
+	require.ErrorIs(t, err, unix.ENOSPC)
 }
 
 // The node reads that socket only after the runner's exit, so a traceback that fills it must not block.

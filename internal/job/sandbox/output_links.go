@@ -71,8 +71,7 @@ func (e *Execution) resolveOutputLinks() (*sandboxpb.Failure, error) {
 		return failed.failure, nil
 	}
 	if errors.Is(err, unix.ENOSPC) {
-		return newFailure(api.DiskLimitExceeded, "the task's node must keep %s of its disk free, and has no room "+
-			"for the files that the links in $MOBULA_OUTPUT_DIR lead to", formatBytes(setup.ReserveBytes)), nil
+		return newScratchFault(unix.ENOSPC), nil
 	}
 	return nil, err
 }

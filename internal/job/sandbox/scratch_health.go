@@ -51,9 +51,13 @@ func acceptsWrites(directory int, reserveBytes int64) bool {
 	return stat.Ffree > minFreeInodeCount && unix.Futimes(directory, nil) == nil
 }
 
+func newScratchFault(errno unix.Errno) *sandboxpb.Failure {
+	return &sandboxpb.Failure{Code: scratchFaultCode, ExitCode: int32(errno)}
+}
+
 func newScratchError(errno unix.Errno) error {
 	if errno == unix.ENOSPC {
-		return fmt.Errorf("the disk of tasks has no free inode, or less than half of its reserve: %w", errno)
+		return fmt.Errorf("the disk of tasks has no free inode, or too little space for its reserve: %w", errno)
 	}
 	return fmt.Errorf("the disk of tasks refuses writes: %w", errno)
 }
@@ -85,7 +89,7 @@ func (e *Execution) checkFreeSpace() *sandboxpb.Failure {
 		return nil
 	}
 	errno, _ := errors.AsType[unix.Errno](err)
-	return &sandboxpb.Failure{Code: scratchFaultCode, ExitCode: int32(errno)}
+	return newScratchFault(errno)
 }
 
 // deferScratchProbe reports whether the batch's one probe can stand for the task's. The probe's inode takes locks of the

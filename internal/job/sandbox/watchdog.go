@@ -122,8 +122,7 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 	case scratchBytes > setup.DiskLimitBytes:
 		return newDiskFailure(setup.DiskLimitBytes), nil
 	case (scratchBytes > minorScratchBytes || usage.hasUnlinkedMapping || usage.hasDescriptorsInTransit) && workspace.getFreeBytes() < setup.ReserveBytes:
-		return newFailure(api.DiskLimitExceeded, "task used %s of scratch space, and its node must keep %s of its disk free",
-			formatBytes(scratchBytes), formatBytes(setup.ReserveBytes)), nil
+		return newScratchFault(unix.ENOSPC), nil
 	}
 	return nil, nil
 }
