@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// applyBatchBytes is the size at which a batch takes no further entry.
+	// applyBatchBytes is the size of the entries that a replica applies without waiting for its tick.
 	applyBatchBytes = 256 << 10
 	// discardInterval is the least time between two discards, in case a rebuild fails in the same way.
 	discardInterval = time.Second
@@ -53,6 +53,8 @@ type applier struct {
 	lastDiscard time.Time
 	// lastAttempted is the last entry that was passed to the state machine.
 	lastAttempted entryID
+	// isBackground is set if nobody waits for any of the current tasks.
+	isBackground bool
 	openBatch
 }
 
@@ -86,12 +88,16 @@ func (a *applier) run() {
 	}
 }
 
+func areInBackground(tasks []applyTask) bool {
+	return len(tasks) > 0 && !slices.ContainsFunc(tasks, func(task applyTask) bool { return !task.isBackground })
+}
+
 // waitForBackgroundSlot keeps the replicas that nobody waits for, which all receive their entries at the same tick, from
 // taking every core at once. It adds the tasks that arrive meanwhile. A slot's holder may stall, so the wait is bounded.
 func (a *applier) waitForBackgroundSlot(tasks *[]applyTask) (release func()) {
 	slots := a.group.host.backgroundSlots
 	var timeout <-chan time.Time
-	for len(*tasks) > 0 && !slices.ContainsFunc(*tasks, func(task applyTask) bool { return !task.isBackground }) {
+	for areInBackground(*tasks) {
 		if timeout == nil {
 			timeout = time.After(tickInterval)
 		}
@@ -111,6 +117,7 @@ func (a *applier) waitForBackgroundSlot(tasks *[]applyTask) (release func()) {
 func (a *applier) handleTasks(tasks []applyTask, isCommitForced bool) error {
 	var entries []*raftpb.Entry
 	var install applyTask
+	a.isBackground = areInBackground(tasks)
 	for _, task := range tasks {
 		if task.installed != nil {
 			install = task
@@ -171,7 +178,7 @@ func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, e
 	batch := a.ensureBatch(d)
 	report := applyReport{membership: a.state.membership}
 	state, isHashDue := appliedState{entryID: a.state.entryID, history: a.state.history}, false
-	for count < len(entries) && batch.Len() < applyBatchBytes && !isHashDue {
+	for isFull := false; count < len(entries) && !isFull && !isHashDue; isFull = a.isBatchFull() {
 		entry := entries[count]
 		a.lastAttempted = entryID{term: entry.GetTerm(), index: entry.GetIndex()}
 		isApplied, err := a.advanceHistory(batch, &state, entry)

@@ -88,6 +88,8 @@ type exhaustedMachine struct {
 	isExhausted *atomic.Bool
 }
 
+func (exhaustedMachine) GetBufferedSize() int { return 0 }
+
 func (m exhaustedMachine) FinishBatch(*pebble.Batch) error {
 	if m.isExhausted.Load() {
 		return fmt.Errorf("open a table: %w", syscall.EMFILE)

@@ -19,7 +19,10 @@ const (
 	// maxOpenBatchAge bounds the delay of Publish while nobody reads.
 	maxOpenBatchAge = 200 * time.Millisecond
 	// maxOpenBatchBytes bounds the commit that a reader may have to wait for.
-	maxOpenBatchBytes = 128 << 10
+	maxOpenBatchBytes = 256 << 10
+	// maxBackgroundBatchBytes replaces it while nobody waits for the entries. A larger batch costs less for each row,
+	// but Pebble gives one of about twice this size a memtable of its own.
+	maxBackgroundBatchBytes = 768 << 10
 	// commitTimeout bounds that wait if the database stalls its writes.
 	commitTimeout = 2 * time.Second
 )
@@ -31,6 +34,8 @@ type BatchingStateMachine interface {
 	// FinishBatch precedes the commit of batch. It writes the rows that Apply has changed in memory only.
 	// What the database then holds must not depend on where the batches end.
 	FinishBatch(batch *pebble.Batch) error
+	// GetBufferedSize estimates the bytes that FinishBatch would add.
+	GetBufferedSize() int
 }
 
 // commitDemand is how readers make the applier commit.
@@ -108,6 +113,18 @@ func (a *applier) ensureBatch(d *database) *pebble.Batch {
 	return a.batch
 }
 
+// isBatchFull requires an open batch.
+func (a *applier) isBatchFull() bool {
+	size := a.batch.Len()
+	if machine, isBatching := a.group.config.StateMachine.(BatchingStateMachine); isBatching {
+		size += machine.GetBufferedSize()
+	}
+	if a.isBackground {
+		return size >= maxBackgroundBatchBytes
+	}
+	return size >= maxOpenBatchBytes
+}
+
 func (a *applier) dropBatch() {
 	if a.batch != nil {
 		a.batch.Close()
@@ -122,7 +139,7 @@ func (a *applier) commitIfDue(d *database, isForced bool) error {
 	}
 	s := a.group.store
 	machine, isBatching := a.group.config.StateMachine.(BatchingStateMachine)
-	if isBatching && !isForced && !s.hasReader.Load() && s.watcherCount.Load() == 0 && a.batch.Len() < maxOpenBatchBytes {
+	if isBatching && !isForced && !s.hasReader.Load() && s.watcherCount.Load() == 0 && !a.isBatchFull() {
 		if a.expired == nil {
 			a.expired = time.After(maxOpenBatchAge)
 		}

@@ -93,6 +93,7 @@ func BenchmarkApplyChurn(b *testing.B) {
 			}
 		}
 		if number%(putsPerSecond/batchesPerSecond) == 0 {
+			require.NoError(b, r.machine.FinishBatch(r.batch))
 			rowCount += int(r.batch.Count())
 			r.commitBatch()
 			r.machine.Publish(index)

@@ -91,7 +91,6 @@ type Machine struct {
 
 	// The command that is being applied.
 	rowReader
-	batch  *pebble.Batch
 	index  uint64
 	unixMs int64
 	nonce  uint64
@@ -160,7 +159,7 @@ func NewMachine(shard uint32) *Machine {
 
 // Load rebuilds the in-memory state from reader.
 func (m *Machine) Load(reader pebble.Reader) error {
-	m.rowReader = rowReader{reader: reader, filters: new(keyFilters), objects: newObjectCache()}
+	m.rowReader = rowReader{reader: reader, filters: new(keyFilters), objects: newObjectCache(), buffer: newRowBuffer()}
 	m.cache, m.dirtyRows = map[string]*cachedRow{}, nil
 	m.header = getRow[metadatapb.Header](&m.rowReader, []byte{tableHeader})
 	if m.header != nil && m.err == nil {
@@ -230,9 +229,13 @@ func (m *Machine) FinishBatch(batch *pebble.Batch) error {
 	m.reader, m.batch = batch, batch
 	m.flushPending()
 	m.flushCache()
+	m.flushBuffer()
 	m.rotateFilters()
 	return m.err
 }
+
+// GetBufferedSize implements consensus.BatchingStateMachine.
+func (m *Machine) GetBufferedSize() int { return len(m.buffer.data) }
 
 // Publish makes the state as of appliedIndex visible to GetPublished.
 func (m *Machine) Publish(appliedIndex uint64) {
@@ -293,25 +296,23 @@ func (m *Machine) putRow(key []byte, value row) {
 	}
 	m.filters.addKey(key)
 	m.objects.removeRow(key)
-	operation := m.batch.SetDeferred(len(key), value.SizeVT())
-	copy(operation.Key, key)
-	_, err := value.MarshalToSizedBufferVT(operation.Value)
+	_, err := value.MarshalToSizedBufferVT(m.buffer.addRow(key, value.SizeVT(), false))
 	m.recordError(err)
-	m.recordError(operation.Finish())
 }
 
 func (m *Machine) putValue(key, value []byte) {
 	m.filters.addKey(key)
 	m.objects.removeRow(key)
-	m.recordError(m.batch.Set(key, value, nil))
+	copy(m.buffer.addRow(key, len(value), false), value)
 }
 
 func (m *Machine) deleteRow(key []byte) {
 	m.objects.removeRow(key)
-	m.recordError(m.batch.Delete(key, nil))
+	m.buffer.addRow(key, 0, true)
 }
 
 func (m *Machine) deleteRows(prefix []byte) {
+	m.flushBuffer()
 	m.recordError(m.batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))
 }
 

@@ -22,9 +22,11 @@ type row interface {
 type rowReader struct {
 	reader pebble.Reader
 	err    error
-	// filters and objects are set for a Machine only.
+	// The remaining fields are set for a Machine only. While buffer has rows, reader is batch.
 	filters *keyFilters
 	objects *objectCache
+	buffer  *rowBuffer
+	batch   *pebble.Batch
 }
 
 func (r *rowReader) recordError(err error) {
@@ -32,6 +34,8 @@ func (r *rowReader) recordError(err error) {
 		r.err = err
 	}
 }
+
+func (r *rowReader) flushBuffer() { r.recordError(r.buffer.flushRows(r.batch)) }
 
 // getValue returns a copy of key's value.
 func (r *rowReader) getValue(key []byte) (value []byte, found bool) {
@@ -44,6 +48,12 @@ func (r *rowReader) hasRow(key []byte) bool { return r.visitValue(key, func([]by
 func (r *rowReader) visitValue(key []byte, visit func(value []byte)) bool {
 	if r.filters.isAbsent(key) {
 		return false
+	}
+	if row, found := r.buffer.findRow(key); found {
+		if !row.isDeleted {
+			visit(r.buffer.getValue(row))
+		}
+		return !row.isDeleted && r.err == nil
 	}
 	slot, isHit := r.objects.findSlot(key)
 	if isHit {
@@ -107,6 +117,9 @@ func getReferencedRow[Row any, Pointer rowPointer[Row]](r *rowReader, key []byte
 func (r *rowReader) withIterator(lower, upper []byte, use func(*pebble.Iterator)) {
 	if bytes.Compare(lower, upper) >= 0 {
 		return
+	}
+	if r.buffer.mayHaveRows(lower, upper) {
+		r.flushBuffer()
 	}
 	iterator, err := r.reader.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
 	if err != nil {

@@ -1,0 +1,130 @@
+package shard
+
+// Pebble inserts each row into two skip lists, the batch's and the memtable's, and in the order of the log each
+// insertion misses the CPU's caches at most levels. So a Machine collects its rows in a hash table, and adds them to
+// the batch in the order of their keys, before a commit or before an iterator could miss them.
+// See journal/row-buffer.md.
+
+import (
+	"bytes"
+	"hash/maphash"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// minRowSlotCount is a power of two.
+	minRowSlotCount = 1 << 8
+	// maxKeptBufferSize keeps one large command from holding its memory for good.
+	maxKeptBufferSize = 4 << 20
+)
+
+// rowBuffer holds the changes that a Machine has not added to its batch yet. A nil one is always empty.
+type rowBuffer struct {
+	seed maphash.Seed
+	// data holds the keys and values of rows, and those that they have replaced.
+	data []byte
+	// rows has one element for each key.
+	rows []bufferedRow
+	// slots is a hash table with linear probing, at most half full. An element is zero or an index in rows plus 1.
+	slots []int32
+	// hasTable is indexed by the first byte of a key.
+	hasTable [256]bool
+}
+
+// bufferedRow locates a key and the value that follows it in rowBuffer.data.
+type bufferedRow struct {
+	offset, keySize, valueSize uint32
+	hash                       uint32
+	isDeleted                  bool
+}
+
+func newRowBuffer() *rowBuffer {
+	return &rowBuffer{seed: maphash.MakeSeed(), slots: make([]int32, minRowSlotCount)}
+}
+
+func (b *rowBuffer) getKey(row bufferedRow) []byte { return b.data[row.offset:][:row.keySize] }
+
+func (b *rowBuffer) getValue(row bufferedRow) []byte {
+	return b.data[row.offset+row.keySize:][:row.valueSize:row.valueSize]
+}
+
+// findSlot returns the slot of key's row, or the free slot for it.
+func (b *rowBuffer) findSlot(key []byte, hash uint32) *int32 {
+	for index := hash; ; index++ {
+		slot := &b.slots[index&uint32(len(b.slots)-1)]
+		if *slot == 0 || b.rows[*slot-1].hash == hash && bytes.Equal(b.getKey(b.rows[*slot-1]), key) {
+			return slot
+		}
+	}
+}
+
+// findRow reports whether key has been written or deleted since the last flush.
+func (b *rowBuffer) findRow(key []byte) (row bufferedRow, found bool) {
+	if b == nil || !b.hasTable[key[0]] {
+		return row, false
+	}
+	if slot := *b.findSlot(key, uint32(maphash.Bytes(b.seed, key))); slot != 0 {
+		return b.rows[slot-1], true
+	}
+	return row, false
+}
+
+// addRow replaces any earlier change of key. The caller fills the returned value before its next call.
+func (b *rowBuffer) addRow(key []byte, valueSize int, isDeleted bool) (value []byte) {
+	row := bufferedRow{
+		offset: uint32(len(b.data)), keySize: uint32(len(key)), valueSize: uint32(valueSize),
+		hash: uint32(maphash.Bytes(b.seed, key)), isDeleted: isDeleted,
+	}
+	b.data = append(slices.Grow(b.data, len(key)+valueSize), key...)[:len(b.data)+len(key)+valueSize]
+	b.hasTable[key[0]] = true
+	if slot := b.findSlot(key, row.hash); *slot != 0 {
+		b.rows[*slot-1] = row
+	} else {
+		b.rows = append(b.rows, row)
+		*slot = int32(len(b.rows))
+	}
+	if 2*len(b.rows) > len(b.slots) {
+		b.resetSlots(2 * len(b.slots))
+		for index, row := range b.rows {
+			*b.findSlot(b.getKey(row), row.hash) = int32(index + 1)
+		}
+	}
+	return b.getValue(row)
+}
+
+func (b *rowBuffer) resetSlots(count int) {
+	b.slots = slices.Grow(b.slots[:0], count)[:count]
+	clear(b.slots)
+}
+
+// mayHaveRows reports whether a change may lie between lower and upper.
+func (b *rowBuffer) mayHaveRows(lower, upper []byte) bool {
+	return b != nil && slices.Contains(b.hasTable[lower[0]:int(upper[0])+1], true)
+}
+
+// flushRows moves all changes to batch.
+func (b *rowBuffer) flushRows(batch *pebble.Batch) (err error) {
+	slices.SortFunc(b.rows, func(first, second bufferedRow) int { return bytes.Compare(b.getKey(first), b.getKey(second)) })
+	for _, row := range b.rows {
+		if row.isDeleted {
+			err = batch.Delete(b.getKey(row), nil)
+		} else {
+			err = batch.Set(b.getKey(row), b.getValue(row), nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	// The table shrinks by steps, so that a flush of few rows clears few slots.
+	slotCount := len(b.slots)
+	if 8*len(b.rows) < slotCount {
+		slotCount = max(slotCount/2, minRowSlotCount)
+	}
+	if b.data, b.rows, b.hasTable = b.data[:0], b.rows[:0], [256]bool{}; cap(b.data) > maxKeptBufferSize {
+		b.data, b.rows, b.slots = nil, nil, nil
+	}
+	b.resetSlots(slotCount)
+	return nil
+}
