@@ -51,6 +51,9 @@ func (c *Client) StagePut(ctx context.Context, ticket *Ticket, bucket *metadatap
 	return put, nil
 }
 
+// WatchReply returns a channel that is closed once the shard has answered, or the call has failed. It precedes Wait.
+func (p *StagedPut) WatchReply() <-chan struct{} { return p.batch.done }
+
 // Wait returns nil once the staged record is durable in both sites and no snapshot holds it. It is called at most once.
 func (p *StagedPut) Wait(ctx context.Context) error {
 	reply, err := p.client.shards[p.id.Shard].mutations.waitForBatch(ctx, p.batch)

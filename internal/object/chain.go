@@ -27,9 +27,14 @@ type copyChain struct {
 	incarnations []uint64
 	nearCount    int
 
-	// ended is closed once isAttested is final.
+	// ended is closed once isAttested and endTime are final.
 	ended      chan struct{}
 	isAttested bool
+	endTime    time.Time
+	// interrupted is closed once a step has failed or timer has expired. Until then no write needs its outcomes.
+	interrupted   chan struct{}
+	interruptOnce sync.Once
+	timer         *time.Timer
 }
 
 // canChainCopies is false on a storage node, whose certificate permits no resolution,
@@ -42,7 +47,10 @@ func (s *Service) canChainCopies() bool {
 // newChain returns nil unless it can divide nodes into near and far ones.
 func (s *Service) newChain(nodes []rpc.NodeID) *copyChain {
 	clusterMap, site := s.Member.GetMap(), s.Member.GetTransport().Self().Site
-	chain := &copyChain{nodes: slices.Clone(nodes), incarnations: make([]uint64, len(nodes)), ended: make(chan struct{})}
+	chain := &copyChain{
+		nodes: slices.Clone(nodes), incarnations: make([]uint64, len(nodes)),
+		ended: make(chan struct{}), interrupted: make(chan struct{}),
+	}
 	for index, node := range nodes {
 		if clusterMap.GetNode(node).GetSite() == site {
 			chain.nodes[index], chain.nodes[chain.nearCount] = chain.nodes[chain.nearCount], node
@@ -66,8 +74,27 @@ func (c *copyChain) getIncarnation(node rpc.NodeID) uint64 {
 }
 
 func (c *copyChain) recordEnd(isAttested bool) {
-	c.isAttested = isAttested
-	close(c.ended)
+	c.timer.Stop()
+	c.isAttested, c.endTime = isAttested, time.Now()
+	if close(c.ended); !isAttested {
+		c.interruptWaiters()
+	}
+}
+
+func (c *copyChain) interruptWaiters() { c.interruptOnce.Do(func() { close(c.interrupted) }) }
+
+// getStoreTime returns the time at which the chain succeeded, or else the current time. c may be nil.
+func (c *copyChain) getStoreTime() time.Time {
+	if c != nil {
+		select {
+		case <-c.ended:
+			if c.isAttested {
+				return c.endTime
+			}
+		default:
+		}
+	}
+	return time.Now()
 }
 
 // joinResults returns a function that takes count results, and passes to done whether all were successes.
@@ -92,13 +119,15 @@ func (s *Service) sendChain(batch *copyBatch) {
 	// The mutex keeps the far step from changing the copies while they are encoded for a near node.
 	var state struct {
 		sync.Mutex
-		timer     *time.Timer
 		isFarSent bool
 	}
 	sendFar := func(isNearDurable bool) {
+		if !isNearDurable {
+			chain.interruptWaiters()
+		}
 		state.Lock()
 		defer state.Unlock()
-		if state.timer.Stop(); state.isFarSent {
+		if state.isFarSent {
 			return
 		}
 		state.isFarSent = true
@@ -116,7 +145,7 @@ func (s *Service) sendChain(batch *copyBatch) {
 	}
 	state.Lock()
 	defer state.Unlock()
-	state.timer = time.AfterFunc(s.storeLatency.getHedgeDelay()/2, func() { sendFar(false) })
+	chain.timer = time.AfterFunc(s.storeLatency.getHedgeDelay()/2, func() { sendFar(false) })
 	for _, small := range batch.copies {
 		small.IsProvisional = true
 	}

@@ -60,8 +60,7 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 	store := smallStore{copySet: c, data: data, checksum: checksum, outcomes: make(chan copyOutcome, maxCopiesInFlight)}
 	c.excluded = nil
 	start, hedgeDelay := time.Now(), c.service.storeLatency.getHedgeDelay()
-	hedge := time.NewTicker(hedgeDelay)
-	defer hedge.Stop()
+	hedgeTime := start.Add(hedgeDelay)
 	transport, outputSize := c.service.Member.GetTransport(), &c.service.batcher.outputSize
 	isOutput := len(preferred) == 1 && preferred[0] == transport.Self().ID && c.part.Number == 0
 	if isOutput {
@@ -74,12 +73,17 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 		store.startFirstCopies(preferred, staged != nil && c.service.canChainCopies())
 	}
 	staged.start(ctx, store.chain)
+	staged.waitForRecord(ctx)
 	firstNodes := c.attempted
 	for {
 		if len(store.inFlight) == 0 && store.placementErr != nil {
 			if err := store.getError(); rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout {
 				return nil, err
 			}
+		}
+		var hedge <-chan time.Time
+		if len(store.outcomes) == 0 {
+			hedge = time.After(time.Until(hedgeTime))
 		}
 		select {
 		case outcome := <-store.outcomes:
@@ -91,7 +95,8 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 				continue
 			}
 			c.durable = append(c.durable, outcome.node)
-		case <-hedge.C:
+		case <-hedge:
+			hedgeTime = time.Now().Add(hedgeDelay)
 			staged.abort()
 			if isOutput && outputSize.Load() > maxHedgedOutputSize && store.placementErr == nil && !slices.ContainsFunc(store.inFlight, transport.IsSuspect) {
 				continue
@@ -105,11 +110,12 @@ func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, 
 			return nil, store.getError()
 		}
 		if stored := c.getCompleteBlob(int64(len(data)), checksum); stored != nil {
+			latency := store.chain.getStoreTime().Sub(start)
 			// The time of a replacement includes the hedge delay, which one paused node would then raise without bound.
 			if slices.Contains(firstNodes, c.durable[len(c.durable)-1]) {
-				c.service.storeLatency.addSample(time.Since(start))
+				c.service.storeLatency.addSample(latency)
 			}
-			slowCopies.addSample(time.Since(start))
+			slowCopies.addSample(latency)
 			return stored, nil
 		}
 	}

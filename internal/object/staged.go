@@ -42,6 +42,18 @@ func (s *stagedWrite) start(ctx context.Context, chain *copyChain) {
 		w.newObject(proposed, s.attributes), incarnations)
 }
 
+// waitForRecord returns once the staged record has its reply, or a copy has failed or is slow. The reply normally
+// arrives last, so the write's goroutine wakes once and not for each copy.
+func (s *stagedWrite) waitForRecord(ctx context.Context) {
+	if s != nil && s.put != nil {
+		select {
+		case <-s.put.WatchReply():
+		case <-s.chain.interrupted:
+		case <-ctx.Done():
+		}
+	}
+}
+
 // forgetEndedIncarnation keeps a write from being staged on an incarnation that heartbeats show to have ended. The
 // node could not refuse that copy, so the write would be undecidable if its gateway and its other node were lost.
 func (s *Service) forgetEndedIncarnation(node rpc.NodeID) {
