@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -72,6 +73,7 @@ func openSteadyReplica(b *testing.B) *steadyReplica {
 	require.NoError(b, loaded.Checkpoint(directory))
 	require.NoError(b, loaded.Close())
 	options := consensus.NewDatabaseOptions()
+	require.NoError(b, options.Parse(strings.ReplaceAll(*optionOverrides, ",", "\n"), nil))
 	options.CacheSize = int64(*cacheBytes)
 	database, err := pebble.Open(directory, options)
 	require.NoError(b, err)
