@@ -159,7 +159,9 @@ func NewMachine(shard uint32) *Machine {
 
 // Load rebuilds the in-memory state from reader.
 func (m *Machine) Load(reader pebble.Reader) error {
-	m.rowReader = rowReader{reader: reader, filters: new(keyFilters), objects: newObjectCache(), buffer: newRowBuffer()}
+	m.rowReader = rowReader{
+		reader: reader, filters: new(keyFilters), objects: newObjectCache(), buffer: newRowBuffer(),
+	}
 	m.cache, m.dirtyRows = map[string]*cachedRow{}, nil
 	m.header = getRow[metadatapb.Header](&m.rowReader, []byte{tableHeader})
 	if m.header != nil && m.err == nil {

@@ -78,6 +78,7 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 		object.Attributes.Tags = current.GetAttributes().GetTags()
 	}
 	m.replaceObject(reference, key, current, object)
+	m.cacheWrittenObject(key)
 	if condition.GetPublicationId() != "" {
 		m.putValue(makePublicationKey(condition.JobId, condition.PublicationId), nil)
 	}

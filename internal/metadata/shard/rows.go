@@ -55,9 +55,8 @@ func (r *rowReader) visitValue(key []byte, visit func(value []byte)) bool {
 		}
 		return !row.isDeleted && r.err == nil
 	}
-	slot, isHit := r.objects.findSlot(key)
-	if isHit {
-		visit(slot.value)
+	if value, isHit := r.objects.getValue(key); isHit {
+		visit(value)
 		return r.err == nil
 	}
 	value, closer, err := r.reader.Get(key)
@@ -67,7 +66,7 @@ func (r *rowReader) visitValue(key []byte, visit func(value []byte)) bool {
 		}
 		return false
 	}
-	slot.storeRow(key, value)
+	r.objects.storeRow(key, value)
 	visit(value)
 	r.recordError(closer.Close())
 	return r.err == nil

@@ -69,7 +69,7 @@ var packageMutants = []Mutant{
 
 	{Name: "no-version-check-at-staging", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "m.findEarlierVersion(mutation); isApplied {", "m.findEarlierVersion(mutation); false && isApplied {"}}},
 	{Name: "no-fingerprint-check-at-staging", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/attempts.go", "|| hasSameFingerprint(", "|| false && hasSameFingerprint("}}},
-	{Name: "no-row-cache-invalidation", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/row_cache.go", "slot.key = slot.key[:0]", "_ = slot"}}},
+	{Name: "no-row-cache-invalidation", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/row_cache.go", "*slot = 0", "_ = slot"}}},
 	{Name: "no-move-of-passed-garbage", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/garbage.go", "range passed {", "range passed[:0] {"}}},
 	{Name: "early-fence-period-expiry", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/fences.go", "Number+1)*fencePeriodMs", "Number)*fencePeriodMs"}}},
 	{Name: "no-provisional-near-copy", Tests: chainTests, Edits: []Edit{{"internal/object/chain.go", "small.IsProvisional = true", "small.IsProvisional = false"}}},
