@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/counter"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -103,6 +104,9 @@ type NewCopy struct {
 	MinFreeBytes int64
 }
 
+// CopiedBytes counts the copies that this process has had made for repairs, moves and the return of a site.
+var CopiedBytes = counter.Get("repair_copied_bytes")
+
 // CopyToNode makes a verified copy of stored and links it.
 // After an error the new copy is referenced or an orphan, so nothing is cleaned up here.
 func CopyToNode(ctx context.Context, objects *object.Service, stored *blobpb.Blob, added NewCopy) (*blobpb.Copy, error) {
@@ -117,6 +121,7 @@ func CopyToNode(ctx context.Context, objects *object.Service, stored *blobpb.Blo
 	if err := objects.Blobs.ReplicateWithReserve(ctx, added.Node, ticket.ID, source, added.MinFreeBytes); err != nil {
 		return nil, err
 	}
+	CopiedBytes.Add(stored.Size)
 	err := objects.Metadata.ReplaceCopy(ctx, ticket, stored, added.Replaced, added.Node)
 	return &blobpb.Copy{Node: uint32(added.Node), Id: ticket.ID}, err
 }

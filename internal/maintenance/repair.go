@@ -217,6 +217,9 @@ func (w *storageWorker) restoreCopy(ctx context.Context, record *metadatapb.Blob
 	transferContext, cancel := withTransferTimeout(ctx, record.Blob.Size)
 	defer cancel()
 	err := w.objects.Blobs.Replicate(transferContext, w.self, record.Copy.Id, record.Blob)
+	if err == nil {
+		CopiedBytes.Add(record.Blob.Size)
+	}
 	if code := rpc.GetCode(err); code != rpc.NoSpace && (code != rpc.NotReady || !w.repairs.hasFailed(record.Copy.Id)) {
 		return err
 	}

@@ -107,6 +107,8 @@ func (w metricWriter) writeFlag(name, help string, isSet bool, labels ...string)
 
 func (n *Node) collectProcess(w metricWriter) {
 	w.writeGauge("mobula_node_info", "The node's identity.", 1, "node", n.config.Name, "site", n.config.Site, "version", version.GetBuild().Version)
+	w.writeCounter("mobula_repair_copied_bytes_total", "Bytes that this node has had copied for repairs and moves.",
+		float64(maintenance.CopiedBytes.Load()))
 	for _, source := range n.certificates {
 		for name, expiry := range source.GetExpiry() {
 			w.writeGauge("mobula_certificate_expiry_timestamp_seconds", "End of the validity of a certificate in use.", float64(expiry.Unix()), "certificate", string(name))

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mobula-store/mobula/test/history"
+	"github.com/mobula-store/mobula/test/history/mutation"
 )
 
 var errViolation = errors.New("the history violates a promise")
@@ -19,6 +21,16 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	root := &cobra.Command{Use: "history", Short: "Record client histories under faults and check them", SilenceUsage: true}
 	root.AddCommand(newRecordCommand(), newRereadCommand(), newCheckCommand(), newSoakCommand(), newSimulateCommand(), newMutantsCommand())
+	root.AddCommand(&cobra.Command{
+		Use: "build-next FILE", Short: "Build a test release of the next format version", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			path, err := filepath.Abs(arguments[0])
+			if err != nil {
+				return err
+			}
+			return mutation.BuildBinary(path, mutation.NextVersionEdits...)
+		},
+	})
 	err := root.ExecuteContext(ctx)
 	stop()
 	if err != nil {
