@@ -136,7 +136,7 @@ func (c *Client) EnsureFence(ctx context.Context, bucket *metadatapb.BucketRef) 
 
 // DeletePrefix deletes every object and upload under prefix in all shards, in bounded entries. It ignores fences.
 func (c *Client) DeletePrefix(ctx context.Context, bucketID uint64, prefix string) error {
-	return c.applyInSteps(ctx, direct, func(cursor []byte) *metadatapb.Mutation {
+	return c.applyInSteps(ctx, direct, direct, func(cursor []byte) *metadatapb.Mutation {
 		return &metadatapb.Mutation{
 			Bucket:    NewUnfencedBucketRef(bucketID),
 			Operation: &metadatapb.Mutation_DeletePrefix{DeletePrefix: &metadatapb.DeletePrefix{Prefix: prefix, Cursor: cursor}},
@@ -145,11 +145,13 @@ func (c *Client) DeletePrefix(ctx context.Context, bucketID uint64, prefix strin
 }
 
 // applyInSteps repeats a bounded mutation in each shard until no rows remain. Only the first step waits for no credit.
-func (c *Client) applyInSteps(ctx context.Context, firstMode delivery, newStep func(cursor []byte) *metadatapb.Mutation) error {
+func (c *Client) applyInSteps(ctx context.Context, firstMode, laterMode delivery,
+	newStep func(cursor []byte) *metadatapb.Mutation,
+) error {
 	return c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
 		var cursor []byte
 		var work credit.Work
-		for mode := firstMode; ; mode = direct {
+		for mode := firstMode; ; mode = laterMode {
 			outcome, err := c.applyToShard(credit.WithWork(ctx, work), shardID, newStep(cursor), mode)
 			if err != nil || !outcome.GetMore() {
 				return err

@@ -48,6 +48,16 @@ type SnapshotRequest struct {
 	OpenJobID string
 	// WaitForWrites, if set, returns once the caller's writes to some of Keys have ended. They overlap the transfer of the keys.
 	WaitForWrites func() error
+	// IsTransient marks a snapshot that only its caller's request reads. Like a read, it needs a majority and not both
+	// sites: if a forced recovery loses the pins, its queries fail.
+	IsTransient bool
+}
+
+func (r SnapshotRequest) getDelivery() delivery {
+	if r.IsTransient {
+		return sharedMajority
+	}
+	return shared
 }
 
 // Snapshot is a set of pins, one in each shard.
@@ -70,7 +80,8 @@ func (c *Client) PinSnapshot(ctx context.Context, request SnapshotRequest) (*Sna
 		snapshot.SelectorMatched, err = c.matchSelectors(ctx, snapshot, len(request.Selectors))
 	}
 	if err != nil {
-		c.runInBackground("release a failed snapshot", func(ctx context.Context) error { return c.ReleaseSnapshot(ctx, request.ID) })
+		c.runInBackground("release a failed snapshot",
+			func(ctx context.Context) error { return c.ReleaseUnusedSnapshot(ctx, request.ID) })
 		return nil, err
 	}
 	return snapshot, nil
@@ -91,7 +102,7 @@ func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snap
 		start := wait.ReadBootClock()
 		var anyQueued atomic.Bool
 		err := c.forEachShard(ctx, func(ctx context.Context, shardID uint32) (err error) {
-			snapshot.Indexes[shardID], err = c.beginHold(ctx, shardID, &anyQueued, &metadatapb.BeginHold{
+			snapshot.Indexes[shardID], err = c.beginHold(ctx, shardID, request.getDelivery(), &anyQueued, &metadatapb.BeginHold{
 				SnapshotId: request.ID, Attempt: attempt, Priority: priority, TimeoutMs: uint32(timeout.Milliseconds()),
 				Selectors: request.Selectors, SidecarRules: request.SidecarRules,
 				Keys: holdKeys[shardID], OpenJobId: request.OpenJobID,
@@ -107,7 +118,7 @@ func (c *Client) runBarrier(ctx context.Context, request SnapshotRequest) (*Snap
 			c.runInBackground("end snapshot holds", func(ctx context.Context) error { return c.endHolds(ctx, request.ID, attempt, sharedMajority) })
 			return snapshot, nil
 		}
-		if err := c.endHolds(ctx, request.ID, attempt, shared); !errors.Is(err, errHoldLapsed) {
+		if err := c.endHolds(ctx, request.ID, attempt, request.getDelivery()); !errors.Is(err, errHoldLapsed) {
 			return snapshot, err
 		}
 	}
@@ -180,8 +191,10 @@ func compactNamedKeys(keys []*metadatapb.NamedKey) []*metadatapb.NamedKey {
 }
 
 // beginHold returns the pin's index once the hold is granted, or 0 if it expired in the queue.
-func (c *Client) beginHold(ctx context.Context, shardID uint32, anyQueued *atomic.Bool, hold *metadatapb.BeginHold) (uint64, error) {
-	outcome, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_BeginHold{BeginHold: hold}}, shared)
+func (c *Client) beginHold(ctx context.Context, shardID uint32, mode delivery, anyQueued *atomic.Bool,
+	hold *metadatapb.BeginHold,
+) (uint64, error) {
+	outcome, err := c.applyToShard(ctx, shardID, &metadatapb.Mutation{Operation: &metadatapb.Mutation_BeginHold{BeginHold: hold}}, mode)
 	if err != nil || outcome.Index != 0 {
 		return outcome.GetIndex(), err
 	}
@@ -335,7 +348,16 @@ func (c *Client) LocatePinnedObject(ctx context.Context, snapshotID string, key 
 
 // ReleaseSnapshot removes the pins. The shards then unlink the versions that only they retained. It is idempotent.
 func (c *Client) ReleaseSnapshot(ctx context.Context, id string) error {
-	return c.applyInSteps(ctx, shared, func([]byte) *metadatapb.Mutation {
+	return c.releasePins(ctx, id, shared, direct)
+}
+
+// ReleaseUnusedSnapshot is ReleaseSnapshot with a majority only, so ListSnapshots may show id again after a forced recovery.
+func (c *Client) ReleaseUnusedSnapshot(ctx context.Context, id string) error {
+	return c.releasePins(ctx, id, sharedMajority, directMajority)
+}
+
+func (c *Client) releasePins(ctx context.Context, id string, firstMode, laterMode delivery) error {
+	return c.applyInSteps(ctx, firstMode, laterMode, func([]byte) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleasePin{ReleasePin: id}}
 	})
 }

@@ -56,6 +56,7 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 	if err != nil {
 		return nil, err
 	}
+	resolved.snapshot.IsTransient = true
 	if err := s.pinInputs(pinContext, resolved); err != nil {
 		return nil, err
 	}

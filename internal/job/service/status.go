@@ -110,7 +110,7 @@ func (s *Service) countProgress(ctx context.Context, user *clusterpb.User, id st
 	status.SucceededCount, status.FailedCount = counts[0].Succeeded, counts[0].Failed
 	status.Waiting = cmp.Or(job.DescribeSiteOutage(s.objects.Member), "a scheduler is taking over the job")
 	if status.InputCount == 0 || status.InputCountIsLowerBound {
-		inputs, err := s.describeInputs(ctx, record.Plan)
+		inputs, err := s.describeInputs(ctx, record.Plan, nil)
 		if err != nil {
 			// The job may have ended and released its snapshot.
 			return nil, rpc.Errorf(rpc.NotReady, "count the inputs of job %s: %w", id, err)

@@ -207,7 +207,7 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	if err == nil {
 		err = s.checkPinnedImages(ctx, plan)
 	}
-	if err == nil && plan.Table != nil {
+	if err == nil && plan.Table != nil && !resolved.snapshot.IsTransient {
 		_, err = table.GetPinnedObject(ctx, s.objects.Metadata, plan)
 	}
 	if err != nil {
@@ -220,7 +220,7 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 func (s *Service) releaseSnapshot(ctx context.Context, id string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), job.RequestTimeout)
 	defer cancel()
-	if err := s.objects.Metadata.ReleaseSnapshot(ctx, id); err != nil {
+	if err := s.objects.Metadata.ReleaseUnusedSnapshot(ctx, id); err != nil {
 		s.logger.Warn("release of an unused snapshot is deferred", "snapshot", id, "error", err)
 	}
 }
@@ -293,20 +293,22 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 	if err != nil {
 		return nil, err
 	}
+	resolved.snapshot.IsTransient = true
 	if err := s.pinInputs(pinContext, resolved); err != nil {
 		return nil, err
 	}
 	defer s.releaseSnapshot(ctx, resolved.snapshot.ID)
 	ctx, cancel := context.WithTimeout(ctx, dryRunTimeout)
 	defer cancel()
-	return s.describeInputs(ctx, resolved.plan)
+	return s.describeInputs(ctx, resolved.plan, resolved.table)
 }
 
-func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan) (*api.DryRun, error) {
+// describeInputs takes a nil unstoredTable if the plan has no table, or a stored one.
+func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan, unstoredTable *table.Builder) (*api.DryRun, error) {
 	description := &api.DryRun{Missing: []string{}, Image: formatStoredImage(jobplan.GetImage(plan))}
 	var mutex sync.Mutex
 	isMissing := map[string]bool{}
-	hiddenCount, err := table.ScanTasks(ctx, s.objects, plan, func(tasks []*jobpb.Task) error {
+	hiddenCount, err := unstoredTable.ScanTasks(ctx, s.objects, plan, func(tasks []*jobpb.Task) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, task := range tasks {

@@ -138,6 +138,10 @@ func (s *Service) startTableStore(ctx context.Context, resolved *resolvedSpec) (
 	if resolved.table == nil {
 		return func() {}
 	}
+	if resolved.snapshot.IsTransient {
+		resolved.plan.Table = &jobpb.TableLocation{} // The table stays in memory.
+		return func() {}
+	}
 	key, waitForWrite := resolved.table.StartStore(ctx, s.objects, resolved.plan)
 	resolved.snapshot.Keys, resolved.snapshot.WaitForWrites = append(resolved.snapshot.Keys, key), waitForWrite
 	return func() {

@@ -100,6 +100,9 @@ func GetPinnedObject(
 func (s *tableSource) readMessage(
 	ctx context.Context, start, end int64, message interface{ UnmarshalVT([]byte) error },
 ) error {
+	if s.pinned == nil {
+		return message.UnmarshalVT(s.content[start:end])
+	}
 	extent := shuffle.NewPinnedExtent(s.plan, s.pinned)
 	extent.Offset, extent.Length = start, end-start
 	encoded := bytes.NewBuffer(make([]byte, 0, extent.Length))

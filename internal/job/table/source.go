@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -62,6 +63,31 @@ func ScanTasks(
 	if err != nil {
 		return 0, err
 	}
+	return scanSource(ctx, source, plan, visit)
+}
+
+// ScanTasks is the function ScanTasks for a table that has not been stored. If b is nil, it is that function.
+func (b *Builder) ScanTasks(
+	ctx context.Context, objects *object.Service, plan *jobpb.Plan, visit func([]*jobpb.Task) error,
+) (hiddenCount int64, err error) {
+	if b == nil {
+		return ScanTasks(ctx, objects, plan, visit)
+	}
+	header, pages, err := b.encode()
+	if err != nil {
+		return 0, err
+	}
+	plan.Table.HeaderSize = int64(len(header))
+	source := &tableSource{objects: objects, plan: plan, content: slices.Concat(header, pages)}
+	if err := source.load(ctx); err != nil {
+		return 0, err
+	}
+	return scanSource(ctx, source, plan, visit)
+}
+
+func scanSource(
+	ctx context.Context, source Source, plan *jobpb.Plan, visit func([]*jobpb.Task) error,
+) (hiddenCount int64, err error) {
 	var total atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for stream := range plan.SnapshotIndexes {

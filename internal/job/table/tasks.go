@@ -30,7 +30,9 @@ const (
 type tableSource struct {
 	objects *object.Service
 	plan    *jobpb.Plan
+	// pinned is the table's object. If it is nil, content has the bytes.
 	pinned  *metadatapb.PinnedObject
+	content []byte
 	header  tablepb.Header
 	axes    []axis
 	// combinationCount is the number of tasks of one row.
@@ -59,29 +61,35 @@ func newAxis(each *tablepb.Each) (a axis) {
 }
 
 func openTable(ctx context.Context, objects *object.Service, plan *jobpb.Plan) (_ *tableSource, err error) {
-	s := &tableSource{objects: objects, plan: plan, combinationCount: 1}
+	s := &tableSource{objects: objects, plan: plan}
 	if s.pinned, err = GetPinnedObject(ctx, objects.Metadata, plan); err != nil {
 		return nil, err
 	}
-	if err := s.readMessage(ctx, 0, plan.Table.HeaderSize, &s.header); err != nil {
-		return nil, err
+	return s, s.load(ctx)
+}
+
+// load reads the header, and lists the snapshot if the rows depend on it.
+func (s *tableSource) load(ctx context.Context) error {
+	if err := s.readMessage(ctx, 0, s.plan.Table.HeaderSize, &s.header); err != nil {
+		return err
 	}
+	s.combinationCount = 1
 	for _, each := range s.header.Each {
 		s.axes, s.combinationCount = append(s.axes, newAxis(each)), s.combinationCount*len(each.Values)
 	}
 	if s.header.Each = nil; !s.hasSheet() || len(s.header.Patterns) > 0 {
 		if err := s.listSnapshot(ctx); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if !s.hasSheet() {
 		s.header.RowCount = uint32(len(s.listed))
 	}
 	if s.taskCount = int(s.header.RowCount) * s.combinationCount; s.taskCount > maxTaskCount {
-		return nil, fmt.Errorf("%w: %w", ErrUnusable, newTaskCountError(int64(s.taskCount)))
+		return fmt.Errorf("%w: %w", ErrUnusable, newTaskCountError(int64(s.taskCount)))
 	}
 	s.numberWidth = max(minNumberWidth, len(strconv.Itoa(s.taskCount-1)))
-	return s, nil
+	return nil
 }
 
 func (s *tableSource) hasSheet() bool { return len(s.header.Columns) > 0 }
