@@ -26,7 +26,9 @@ func TestDryRunAndShellWorkWithoutASite(t *testing.T) {
 	f.putNumbers(3)
 	f.killSite(clustertest.West)
 	// The first requests may fail during the elections.
-	waitUntil := func(check func(*assert.CollectT)) { require.EventuallyWithT(t, check, waitTimeout, 50*time.Millisecond) }
+	waitUntil := func(check func(*assert.CollectT)) {
+		require.EventuallyWithT(t, check, waitTimeout, 50*time.Millisecond)
+	}
 	withValues := f.newSpec(mapPhase("cat"))
 	withValues.Each = []api.Each{{Name: "k", Values: []string{"1", "2"}}}
 	for expectedCount, spec := range map[int64]api.JobSpec{
