@@ -145,7 +145,7 @@ func TestOverlappingSnapshotsAreInstantsAndStarveNoWriter(t *testing.T) {
 func TestAbandonedHoldExpires(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, 0)
-	_, err := f.east.beginHold(f.ctx, 0, new(atomic.Bool), &metadatapb.BeginHold{SnapshotId: "abandoned", Attempt: 1, TimeoutMs: 200, Selectors: selectPrefix("")})
+	_, err := f.east.beginHold(f.ctx, 0, shared, new(atomic.Bool), &metadatapb.BeginHold{SnapshotId: "abandoned", Attempt: 1, TimeoutMs: 200, Selectors: selectPrefix("")})
 	require.NoError(t, err)
 	f.putObject("key", 1)
 	require.ErrorIs(t, f.east.endHolds(f.ctx, "abandoned", 1, direct), errHoldLapsed)
@@ -155,7 +155,7 @@ func TestBarrierRepeatsAfterLapse(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, 1, 0)
 	// An older hold with a deferred write keeps the barrier queued until the test has seen its second attempt.
-	_, err := f.east.beginHold(f.ctx, 0, new(atomic.Bool), &metadatapb.BeginHold{SnapshotId: "older", Attempt: 1, TimeoutMs: math.MaxUint32, Selectors: selectPrefix("")})
+	_, err := f.east.beginHold(f.ctx, 0, shared, new(atomic.Bool), &metadatapb.BeginHold{SnapshotId: "older", Attempt: 1, TimeoutMs: math.MaxUint32, Selectors: selectPrefix("")})
 	require.NoError(t, err)
 	ticket, object := openObject(f.east, "key", 1)
 	putContext, cancelPut := context.WithCancel(f.ctx)
