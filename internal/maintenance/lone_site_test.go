@@ -150,3 +150,19 @@ func TestPlainRemovalFollowsATemporaryOne(t *testing.T) {
 	f.applyChange((*topology.Administrator).DrainNode, f.getNodeName(f.listCopiesInSite("old", "west")[0]), api.ChangeRequest{})
 	f.waitForCopies(map[string]int{"east": 2})
 }
+
+func TestPlanOfASiteReturnLeavesOutGarbage(t *testing.T) {
+	// Without maintenance no garbage is deleted, and no shard counts its single copies.
+	f := newFixture(t, loneSiteOptions, maintenance.Config{Disabled: true})
+	for _, key := range []string{"kept", "replaced", "replaced", "replaced"} {
+		f.putObject(key, generateBytes(1, 4096))
+	}
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{Temporary: true})
+	f.putObject("replaced", generateBytes(2, 4096))
+	f.waitUntil(func(c *assert.CollectT) {
+		plan, err := topology.NewAdministrator(f.objects).AddSite(f.ctx, "west", &api.ChangeRequest{})
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(plan.Actions, "\n"), "verify and keep the 1 copies")
+		assert.Contains(c, strings.Join(plan.Actions, "\n"), "make at most 2 copies")
+	})
+}

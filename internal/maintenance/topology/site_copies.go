@@ -3,6 +3,7 @@ package topology
 // What the plans and the status say about the copies while one data site is removed.
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/dustin/go-humanize"
@@ -10,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -18,13 +20,18 @@ type copyTotals struct{ copyCount, byteCount int64 }
 
 func formatBytes(byteCount int64) string { return humanize.IBytes(uint64(max(byteCount, 0))) }
 
-// sumStoredCopies adds up the last heartbeats of a site's storage nodes.
-func (a *Administrator) sumStoredCopies(v View, site string, includesDownNodes bool) (totals copyTotals) {
+// sumStoredCopies adds up the last heartbeats of a site's storage nodes. It leaves out the garbage in backlog, which
+// may be nil, at the mean size of each node's copies.
+func (a *Administrator) sumStoredCopies(v View, site string, includesDownNodes bool,
+	backlog map[rpc.NodeID]maintenance.Backlog,
+) (totals copyTotals) {
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_STORAGE) {
 		if id := rpc.NodeID(node.Id); node.Site == site && (includesDownNodes || a.member.IsStoreLive(id)) {
 			status := a.member.GetNodeStatus(id)
-			totals.copyCount += int64(status.GetCopyCount())
-			totals.byteCount += int64(status.GetStoredBytes())
+			storedCount := int64(status.GetCopyCount())
+			linkedCount := max(storedCount-backlog[id].GarbageCount, 0)
+			totals.copyCount += linkedCount
+			totals.byteCount += int64(float64(status.GetStoredBytes()) * float64(linkedCount) / float64(max(storedCount, 1)))
 		}
 	}
 	return totals
@@ -50,7 +57,7 @@ func (a *Administrator) estimateSingleCopies(v View, site string) copyTotals {
 	if totals, isComplete := a.sumSingleCopies(v); isComplete {
 		return totals
 	}
-	return a.sumStoredCopies(v, site, true)
+	return a.sumStoredCopies(v, site, true, nil)
 }
 
 func (a *Administrator) annotateSingleCopies(v View, status *api.ClusterStatus) {
@@ -101,10 +108,17 @@ func (a *Administrator) describeSecondCopies(plan *api.ChangePlan, v View, remov
 		plan.CopyCount, formatBytes(plan.ByteCount), site, formatBytes(int64(plan.FreeBytes)))
 }
 
-// describeSiteReturn adds what site has to receive from loneSite. Its nodes may still hold copies of deleted objects.
-func (a *Administrator) describeSiteReturn(plan *api.ChangePlan, v View, site, loneSite string) {
-	stored, retained := a.sumStoredCopies(v, loneSite, true), a.sumStoredCopies(v, site, false)
-	single := a.estimateSingleCopies(v, loneSite)
+// describeSiteReturn adds what site has to receive from loneSite.
+func (a *Administrator) describeSiteReturn(ctx context.Context, plan *api.ChangePlan, v View, site, loneSite string) {
+	ctx, cancel := context.WithTimeout(ctx, QuorumTimeout)
+	defer cancel()
+	backlog, _ := maintenance.GetBacklog(ctx, a.objects) // Without it, garbage counts as copies.
+	stored, retained := a.sumStoredCopies(v, loneSite, true, backlog), a.sumStoredCopies(v, site, false, backlog)
+	single, isCounted := a.sumSingleCopies(v)
+	precision := "about"
+	if !isCounted {
+		single, precision = stored, "at most"
+	}
 	// All blobs but the single ones are stored twice.
 	plan.CopyCount = max((stored.copyCount+single.copyCount)/loneSiteCopyCount-retained.copyCount, 0)
 	plan.ByteCount = max((stored.byteCount+single.byteCount)/loneSiteCopyCount-retained.byteCount, 0)
@@ -113,9 +127,10 @@ func (a *Administrator) describeSiteReturn(plan *api.ChangePlan, v View, site, l
 	}
 	size, free := formatBytes(plan.ByteCount), formatBytes(int64(plan.FreeBytes))
 	AppendFormatted(&plan.Actions, "verify and keep the %d copies (%s) that site %q holds", retained.copyCount, formatBytes(retained.byteCount), site)
-	AppendFormatted(&plan.Actions, "make about %d copies (%s) in site %q, which has %s free", plan.CopyCount, size, site, free)
+	AppendFormatted(&plan.Actions, "make %s %d copies (%s) in site %q, which has %s free",
+		precision, plan.CopyCount, size, site, free)
 	if uint64(plan.ByteCount) > plan.FreeBytes {
-		AppendFormatted(&plan.Warnings, "%s do not fit into the %s that are free in site %q; add storage nodes", size, free, site)
+		AppendFormatted(&plan.Warnings, "site %q needs %s %s and has %s free; add storage nodes", site, precision, size, free)
 	}
 	downNodes := listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
 		return node.Site == site && isActive(node) && !a.member.IsStoreLive(rpc.NodeID(node.Id))

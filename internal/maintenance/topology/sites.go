@@ -289,7 +289,7 @@ func (a *Administrator) AddSite(ctx context.Context, site string, request *api.C
 	change.JoiningSite = site
 	plan.Actions = append(plan.Actions, v.describeChange(change)...)
 	AppendFormatted(&plan.Actions, "confirm writes in both sites once those replicas vote")
-	a.describeSiteReturn(plan, v, site, otherSite)
+	a.describeSiteReturn(ctx, plan, v, site, otherSite)
 	return FinishPlan(plan, request, func() error { return applyChange(ctx, a.member, change) })
 }
 
