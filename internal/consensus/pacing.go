@@ -9,12 +9,14 @@ package consensus
 //   - Either may commit entries. One more iteration follows when all their appliers have finished, so the replies share packets.
 //
 // Reads and ticks start an iteration at any time, and only appends, acknowledgements and proposals wait for a send.
-// The load is the rate of log bytes, which pacing does not change. See journal/host-cycle.md.
+// The load is the rate of log bytes, which pacing does not change, apart from those of large commands.
+// See journal/host-cycle.md and writes-beside-jobs.md.
 
 import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -23,6 +25,9 @@ const (
 	PacingInterval = 4 * time.Millisecond
 	// defaultPacedByteRate is about 2,500 small writes a second.
 	defaultPacedByteRate = 600_000
+	// A command counts with at most maxCountedCommandBytes. A job's results are many bytes in few packets and syncs,
+	// so cycles would save little, and delay each write beside them.
+	maxCountedCommandBytes = 512
 	// The rate is a moving average over about this many ticks.
 	rateTickCount = 4
 )
@@ -106,6 +111,21 @@ func (p *loopPacer) endIteration(isSyncPending bool) {
 		p.applyRound = nil
 		round.leave()
 	}
+}
+
+// countBulkBytes returns the bytes of entries that are no part of the load.
+func countBulkBytes(entries []*consensuspb.Entry) (count int64) {
+	for _, entry := range entries {
+		if _, _, hasCommands := decodeCommandHeader(entry.Data); !hasCommands {
+			continue
+		}
+		// The applier reports a truncated command.
+		for command, rest := []byte(nil), entry.Data[commandHeaderBytes:]; len(rest) > 0; {
+			command, rest, _ = cutField(rest)
+			count += int64(max(0, len(command)-maxCountedCommandBytes))
+		}
+	}
+	return count
 }
 
 func (p *loopPacer) updateByteRate() {

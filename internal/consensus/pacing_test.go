@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -84,4 +85,19 @@ func TestApplyRoundWakesTheLoopAfterItsLastMember(t *testing.T) {
 	wait.ClearNotification(wake)
 	slowMember.leave()
 	require.Len(t, wake, 1)
+}
+
+func TestLargeCommandsAreLittleLoad(t *testing.T) {
+	countLoad := func(commandCount, commandBytes int) int64 {
+		data := make([]byte, commandHeaderBytes)
+		encodeCommandHeader(data, 1, 1)
+		for range commandCount {
+			data = appendField(data, make([]byte, commandBytes))
+		}
+		var l eventLoop
+		l.write(&consensuspb.LogRecord{Entries: []*consensuspb.Entry{{}, {Data: data}}}, nil)
+		return l.tickByteCount
+	}
+	require.InEpsilon(t, 100*240, countLoad(100, 240), 0.1)
+	require.InEpsilon(t, maxCountedCommandBytes, countLoad(1, 100*240), 0.1)
 }

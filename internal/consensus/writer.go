@@ -64,7 +64,7 @@ func (l *eventLoop) write(record *consensuspb.LogRecord, callback writeCallback)
 		l.nextWrite.records = append(l.nextWrite.records, record)
 		size := int64(record.SizeVT())
 		l.bytesSinceCheckpoint += size
-		l.tickByteCount += size
+		l.tickByteCount += size - countBulkBytes(record.Entries)
 	}
 	l.nextWrite.callbacks = append(l.nextWrite.callbacks, callback)
 }
