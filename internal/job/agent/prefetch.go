@@ -15,6 +15,8 @@ const (
 	maxPrefetchedBytes = 32 << 20
 	// Two readers keep the disk busy while one of them opens its next file.
 	maxPrefetchCount = 2
+	// prefetchStepBytes is what a reader has in the disk's queue.
+	prefetchStepBytes = 256 << 10
 )
 
 var prefetchSlots = make(chan struct{}, maxPrefetchCount)
@@ -36,10 +38,12 @@ func prefetchFile(ctx context.Context, path string, size int64) {
 		return
 	}
 	defer file.Close()
-	sink, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0)
-	if err != nil {
-		return
+	// Without readahead the disk's queue holds one step, whatever the device's read_ahead_kb. Reading the last byte
+	// of a step waits for it.
+	_ = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_RANDOM)
+	var lastByte [1]byte
+	for offset := int64(0); offset < size && err == nil && ctx.Err() == nil; offset += prefetchStepBytes {
+		_ = unix.Fadvise(int(file.Fd()), offset, prefetchStepBytes, unix.FADV_WILLNEED)
+		_, err = file.ReadAt(lastByte[:], min(offset+prefetchStepBytes, size)-1)
 	}
-	defer sink.Close()
-	_, _ = unix.Sendfile(int(sink.Fd()), int(file.Fd()), nil, int(size)) // It copies nothing.
 }
