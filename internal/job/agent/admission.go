@@ -100,6 +100,9 @@ func (a *allocator) acquireCharge(j *jobState, charge Resources) {
 	if a.memoryLimitSum += getMemoryLimit(charge); a.used.Millicores <= a.getHeadroomLimit() {
 		a.lastStartAt = time.Now()
 	}
+	if j.runningCount == 0 {
+		j.soleAttemptStart = time.Now()
+	}
 	j.runningCount, j.lastStart = j.runningCount+1, a.startCount
 }
 
@@ -137,11 +140,12 @@ func (a *allocator) precedes(first, second *jobState) bool {
 // CPU limit and no running task may exceed the node's CPU capacity, and so starts behind long tasks.
 func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 	var first, firstInHeadroom *jobState
+	isCrowded := a.launchLimit > 0 && len(jobs) > a.launchLimit
 	for _, j := range jobs {
 		if len(j.queue) == 0 || a.launchLimit > 0 && j.launchSlotCount >= a.launchLimit && j.isPaced() {
 			continue
 		}
-		if a.waitsForWorker(j) {
+		if a.waitsForWorker(j) || isCrowded && j.waitsForOwnSandbox() {
 			continue
 		}
 		if a.precedes(j, first) {

@@ -10,6 +10,10 @@ const (
 	launchSlotTimeout = 100 * time.Millisecond
 	// A job whose tasks have all been long for shortTaskMemory is not paced.
 	shortTaskMemory = time.Second
+	// On a node with more jobs than launch slots, up to maxSerialCount tasks that take less than maxSerialDuration
+	// together share one sandbox. See journal/submission-bursts.md.
+	maxSerialCount    = 32
+	maxSerialDuration = 250 * time.Millisecond
 )
 
 func computeLaunchLimit(millicores uint64, nodesPerMachine int) int {
@@ -20,6 +24,16 @@ func computeLaunchLimit(millicores uint64, nodesPerMachine int) int {
 // isPaced reports whether the job's tasks may be short. The mean duration cannot tell: it grows with the concurrency.
 func (j *jobState) isPaced() bool {
 	return j.meanDuration == 0 || j.lastTaskEnd.Sub(j.lastShortTaskEnd) < shortTaskMemory
+}
+
+// waitsForOwnSandbox reports whether the job's running attempt is expected to free its sandbox so soon that another
+// one would not pay.
+func (j *jobState) waitsForOwnSandbox() bool {
+	if j.runningCount != 1 || len(j.queue) > maxSerialCount {
+		return false
+	}
+	remainingDuration := time.Duration(len(j.queue)) * j.meanDuration
+	return j.setupCount > 0 || max(time.Since(j.soleAttemptStart), remainingDuration) < maxSerialDuration
 }
 
 // acquireLaunchSlot gives an admitted attempt a slot until releaseLaunchSlot, or for launchSlotTimeout. The caller holds the mutex.

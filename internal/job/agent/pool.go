@@ -117,7 +117,7 @@ func (a *Agent) acquireSandbox(ctx context.Context, j *jobState, key sandboxKey)
 		return nil, err
 	}
 	spec.JobFiles = a.getJobFiles(j)
-	defer a.startTurn(j, time.Now())
+	defer a.endSetup(j, a.beginSetup(j))
 	return a.createSandbox(ctx, j, spec)
 }
 
@@ -134,8 +134,18 @@ func (a *Agent) newSandboxSpec(j *jobState, key sandboxKey) (sandbox.Spec, error
 	}, err
 }
 
-func (a *Agent) startTurn(j *jobState, setupStart time.Time) {
+func (a *Agent) beginSetup(j *jobState) (start time.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
+	j.setupCount++
+	return time.Now()
+}
+
+// endSetup starts the job's turn.
+func (a *Agent) endSetup(j *jobState, setupStart time.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	j.setupCount--
+	j.soleAttemptStart = time.Now()
 	j.turnEnd = time.Now().Add(min(turnFactor*time.Since(setupStart), maxTurnDuration))
 }

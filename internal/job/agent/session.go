@@ -131,6 +131,10 @@ type jobState struct {
 	commands                       runningCommands
 	// turnEnd is when the job has had the use of its newest sandbox for long enough. See acquireSandbox.
 	turnEnd time.Time
+	// setupCount counts the sandboxes that are being built.
+	setupCount int
+	// soleAttemptStart is when an attempt last started alone, or got a new sandbox.
+	soleAttemptStart time.Time
 	// opensInputFile is set once a task has opened the placeholder of a streamed input.
 	opensInputFile atomic.Bool
 	// observesStdin is set once a task has returned sandbox.ErrUnknownStdinReaders.

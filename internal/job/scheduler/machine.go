@@ -64,6 +64,10 @@ type machine struct {
 	delayed  []delayedTask
 	// held are the tasks of addListedTask that have not been placed yet.
 	held []*task
+	// mayPack is set while the listed tasks may yet run on one node. packedNode is that node since packedAt, or nil.
+	mayPack    bool
+	packedNode *node
+	packedAt   time.Duration
 
 	// commitQueues is indexed by shard. uncommittedCount counts the results in them and in unanswered batches.
 	commitQueues                   []commitQueue
@@ -380,6 +384,9 @@ func (m *machine) tick() {
 		m.placeDelayedTask(entry.task)
 		return true
 	})
+	if m.updatePacking(); m.packedNode != nil {
+		return
+	}
 	m.shareShortTasks()
 	m.addSecondAttempts()
 	m.findSaturatedNodes()

@@ -46,7 +46,8 @@ const maxHeldCount = 4096
 func (m *machine) addListedTask(t *task) {
 	m.unfinishedCount++
 	m.unfinishedSize += t.estimateSize()
-	if t.isLarge() {
+	m.mayPack = m.mayPack && !t.isLarge() && len(m.held) < maxPackedCount
+	if t.isLarge() || m.mayPack {
 		m.held = append(m.held, t)
 	} else {
 		m.startTask(t)
@@ -58,6 +59,10 @@ func (m *machine) addListedTask(t *task) {
 
 // startHeldTasks starts the largest first.
 func (m *machine) startHeldTasks() {
+	if m.mayPack {
+		m.mayPack = false
+		m.packHeldTasks()
+	}
 	slices.SortFunc(m.held, func(first, second *task) int { return cmp.Compare(second.size, first.size) })
 	for _, t := range m.held {
 		m.startTask(t)

@@ -94,6 +94,7 @@ type Scheduler struct {
 	mutex         sync.Mutex
 	runners       map[string]*runner
 	interruptions map[string]interruption
+	bursts        burstDetector
 }
 
 // New registers the scheduler's methods and starts to claim jobs.
@@ -150,6 +151,8 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 	r := newRunner(s.ctx, s.objects, claim)
 	r.quotas, r.memory, r.lowSpace = s.quotas, s.memory, &s.lowSpace
 	r.abortReason = s.interruptions[id].getAbortReason(id)
+	nodeCount := len(s.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))
+	r.machine.mayPack = s.bursts.recordClaim(time.Now(), nodeCount)
 	s.runners[id] = r
 	s.group.Go(func() {
 		start := time.Now()
