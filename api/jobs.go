@@ -129,6 +129,12 @@ type Asset struct {
 	URL string `json:"url"`
 }
 
+// The parts of a SubmitRequest as multipart/form-data: its JSON without Spec.Tasks, and then that text as it is.
+const (
+	RequestPartName = "request"
+	TasksPartName   = "tasks"
+)
+
 // SubmitRequest starts a job. Requests of one user with the same token start one job.
 type SubmitRequest struct {
 	Token string  `json:"token"`

@@ -282,8 +282,16 @@ paths:
       summary: Pin the inputs and start a job
       requestBody:
         required: true
-        description: At most 256 MiB.
-        content: {application/json: {schema: {$ref: "#/components/schemas/SubmitRequest"}}}
+        description: At most 256 MiB. A form has these two parts in this order, and is faster for a large table.
+        content:
+          application/json: {schema: {$ref: "#/components/schemas/SubmitRequest"}}
+          multipart/form-data:
+            schema:
+              type: object
+              required: [request, tasks]
+              properties:
+                request: {$ref: "#/components/schemas/SubmitRequest"}
+                tasks: {type: string, description: "The text of spec.tasks, which request then lacks."}
       responses:
         "200": {$ref: "#/components/responses/NewJob"}
         default: {$ref: "#/components/responses/Error"}

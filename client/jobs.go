@@ -1,10 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/rand"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"mime/multipart"
 	"net/http"
 	"net/url"
 	"slices"
@@ -72,7 +76,28 @@ func (c *Client) SubmitJobWithToken(ctx context.Context, spec *api.JobSpec, toke
 		return "", err
 	}
 	r := request{method: http.MethodPost, path: "jobs", holdTime: longHoldTime}
-	return getJobID(callAPI[api.JobReference](ctx, c, r, api.SubmitRequest{Token: token, Spec: *spec}))
+	body := api.SubmitRequest{Token: token, Spec: *spec}
+	if spec.Tasks == "" {
+		return getJobID(callAPI[api.JobReference](ctx, c, r, body))
+	}
+	if err := r.setForm(body); err != nil {
+		return "", err
+	}
+	return getJobID(callAPI[api.JobReference](ctx, c, r, nil))
+}
+
+// setForm sends the table as it is. Its escapes in JSON would cost both sides ten times as much.
+func (r *request) setForm(body api.SubmitRequest) error {
+	const usualOverheadBytes = 16 << 10
+	table := body.Spec.Tasks
+	body.Spec.Tasks = ""
+	text, err := json.Marshal(body)
+	data := bytes.NewBuffer(make([]byte, 0, len(table)+usualOverheadBytes))
+	form := multipart.NewWriter(data)
+	err = errors.Join(err,
+		form.WriteField(api.RequestPartName, string(text)), form.WriteField(api.TasksPartName, table), form.Close())
+	r.header, r.data = map[string]string{"Content-Type": form.FormDataContentType()}, data.Bytes()
+	return err
 }
 
 // DryRunJob describes the inputs that SubmitJob would pin.

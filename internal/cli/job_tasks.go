@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -80,24 +81,19 @@ func (f *taskFlags) readInto(in *invocation, spec *api.JobSpec) (err error) {
 
 // readText returns the text of the file at path, or of stdin for "-". A byte order mark selects its encoding.
 func readText(in *invocation, path string) (string, error) {
-	var source io.Reader
+	var content []byte
+	var err error
 	if path == "-" {
-		source = in.openStdin()
+		content, err = io.ReadAll(in.openStdin())
 	} else {
-		file, err := os.Open(path)
-		if err != nil {
-			return "", err
-		}
-		defer file.Close()
-		source = file
+		content, err = os.ReadFile(path)
 	}
-	var content strings.Builder
-	if _, err := io.Copy(&content, source); err != nil {
+	if err != nil {
 		return "", err
 	}
 	// The decoder of UTF-8 would replace invalid bytes.
-	text := strings.TrimPrefix(content.String(), "\ufeff")
-	text, _, err := transform.String(encodings.BOMOverride(transform.Nop), text)
+	content, _, err = transform.Bytes(encodings.BOMOverride(transform.Nop), bytes.TrimPrefix(content, []byte("\ufeff")))
+	text := string(content)
 	if err != nil || utf8.ValidString(text) && !strings.Contains(text, "\x00") {
 		return text, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -176,7 +177,10 @@ func splitPinKeys(snapshotID string, keys []*metadatapb.NamedKey) (entries []*me
 // it keeps the one with the smallest position, and one that is only for lookups if there is no other.
 func compactNamedKeys(keys []*metadatapb.NamedKey) []*metadatapb.NamedKey {
 	compareKeys := func(first, second *metadatapb.NamedKey) int {
-		return cmp.Or(cmp.Compare(first.Bucket.GetId(), second.Bucket.GetId()), cmp.Compare(first.Key, second.Key))
+		if first.Bucket.GetId() != second.Bucket.GetId() {
+			return cmp.Compare(first.Bucket.GetId(), second.Bucket.GetId())
+		}
+		return strings.Compare(first.Key, second.Key)
 	}
 	getRank := func(key *metadatapb.NamedKey) int64 {
 		if key.LookupOnly {
@@ -185,7 +189,10 @@ func compactNamedKeys(keys []*metadatapb.NamedKey) []*metadatapb.NamedKey {
 		return int64(key.Position)
 	}
 	slices.SortFunc(keys, func(first, second *metadatapb.NamedKey) int {
-		return cmp.Or(compareKeys(first, second), cmp.Compare(getRank(first), getRank(second)))
+		if order := compareKeys(first, second); order != 0 {
+			return order
+		}
+		return cmp.Compare(getRank(first), getRank(second))
 	})
 	return slices.CompactFunc(keys, func(first, second *metadatapb.NamedKey) bool { return compareKeys(first, second) == 0 })
 }

@@ -1,15 +1,18 @@
 package api
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
+	"mime"
 	"net/http"
 	"time"
 
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/transform"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -64,18 +67,19 @@ func (c *call) decodeBody(maxBytes int64, body any) error {
 	if c.ContentLength > maxBytes {
 		return newBodyTooLarge(maxBytes)
 	}
-	text := &admission.DocumentReader{
-		Context: c.Context(), Ticket: &c.ticket, Source: http.MaxBytesReader(c.response, io.NopCloser(c), maxBytes), EstimateMemory: new(jsonMeter).estimateMemory,
+	source := &admission.DocumentReader{
+		Context: c.Context(), Ticket: &c.ticket, Source: http.MaxBytesReader(c.response, io.NopCloser(c), maxBytes),
+		EstimateMemory: new(jsonMeter).estimateMemory,
 	}
-	decoder := json.NewDecoder(&surrogateValidator{source: transform.NewReader(text, encoding.UTF8Validator)})
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(body)
+	var err error
+	mediaType, parameters, _ := mime.ParseMediaType(c.Header.Get("Content-Type")) // Any other body is JSON.
+	if request, isSubmission := body.(*api.SubmitRequest); isSubmission && mediaType == "multipart/form-data" {
+		err = decodeForm(source, parameters["boundary"], request)
+	} else {
+		err = decodeJSON(source, body)
+	}
 	if err == nil {
-		if _, err = decoder.Token(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			err = errors.New("data follows the JSON value")
-		}
+		return nil
 	}
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newBodyTooLarge(maxBytes)
@@ -84,6 +88,18 @@ func (c *call) decodeBody(maxBytes int64, body any) error {
 		return err
 	}
 	return rpc.Errorf(rpc.Invalid, "invalid request body: %w", err)
+}
+
+func decodeJSON(text io.Reader, body any) error {
+	decoder := json.NewDecoder(&surrogateValidator{source: transform.NewReader(text, encoding.UTF8Validator)})
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(body); err != nil {
+		return err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return cmp.Or(err, errors.New("data follows the JSON value"))
+	}
+	return nil
 }
 
 func newBodyTooLarge(limit int64) error {

@@ -24,10 +24,15 @@ func TestRejectsBadRequests(t *testing.T) {
 	cluster := nodetest.New(t, nodetest.Options{})
 	const user = `{"name":"alice"}`
 	expandingSpec := `{"inputs":["s3://runs/{1..10000}` + strings.Repeat("x", 1000) + `"],"sidecars":[` + strings.Repeat(`".a",`, 99) + `".b"]}`
+	const partStart = "--B\r\nContent-Disposition: form-data; name="
+	const requestPart = partStart + "request\r\n\r\n" + `{"spec":{"phases":[{"type":"map","command":"true"}]}}` + "\r\n"
+	const tasksPart = partStart + "tasks\r\n\r\nsample\nM\xfcller\r\n"
+	const form = requestPart + tasksPart + "--B--\r\n"
 	for _, test := range []struct {
 		method, path, body string
 		// signedBody replaces body in the signature.
 		signedBody     string
+		isForm         bool
 		unsigned       bool
 		expectedStatus int
 		expectedText   string
@@ -48,6 +53,22 @@ func TestRejectsBadRequests(t *testing.T) {
 		{method: "POST", path: "jobs", body: `{"token":"\ud83d\\udc00"}`, expectedStatus: 400, expectedText: "unpaired surrogate"},
 		{method: "POST", path: "jobs", body: `{"token":"\ud83d\ud83d\ude00"}`, expectedStatus: 400, expectedText: "unpaired surrogate"},
 		{method: "POST", path: "jobs", body: `{"token":"` + strings.Repeat(`\ud83d\ude00\\udcfc\ufffdü€`, 1000) + `"}`, expectedStatus: 400, expectedText: "the token has 18000 bytes"},
+		{method: "POST", path: "jobs", isForm: true, body: form, expectedStatus: 400, expectedText: "line 2: it has a NUL"},
+		{method: "POST", path: "jobs", isForm: true, body: form, signedBody: "x", expectedStatus: 400, expectedText: "SHA-256"},
+		{
+			method: "POST", path: "jobs", isForm: true, body: form + strings.Repeat("x", 1<<20), signedBody: form,
+			expectedStatus: 400, expectedText: "SHA-256",
+		},
+		{method: "POST", path: "jobs", isForm: true, body: requestPart + tasksPart, expectedStatus: 400, expectedText: "EOF"},
+		{method: "POST", path: "jobs", isForm: true, body: tasksPart + form, expectedStatus: 400, expectedText: "in this order"},
+		{
+			method: "POST", path: "jobs", isForm: true, body: requestPart + tasksPart + form,
+			expectedStatus: 400, expectedText: "the end of the form",
+		},
+		{
+			method: "POST", path: "jobs", isForm: true, body: strings.Replace(form, `"phases"`, `"tasks":"x","phases"`, 1),
+			expectedStatus: 400, expectedText: "none in the spec",
+		},
 		{method: "GET", path: "jobs/x/results?failed=true;x", expectedStatus: 400, expectedText: "true;x"},
 		{method: "GET", path: "jobs/x?wait_ms=60001", expectedStatus: 400, expectedText: "wait_ms"},
 		{method: "GET", path: "jobs/x/outputs?offset=-1", expectedStatus: 400, expectedText: "offset"},
@@ -59,6 +80,9 @@ func TestRejectsBadRequests(t *testing.T) {
 	} {
 		request, err := http.NewRequest(test.method, cluster.EastURL+api.PathPrefix+strings.ReplaceAll(test.path, ";", "%3B"), strings.NewReader(test.body))
 		require.NoError(t, err)
+		if test.isForm {
+			request.Header.Set("Content-Type", "multipart/form-data; boundary=B")
+		}
 		if !test.unsigned {
 			hash := fmt.Sprintf("%x", sha256.Sum256([]byte(cmp.Or(test.signedBody, test.body))))
 			request.Header.Set("X-Amz-Content-Sha256", hash)

@@ -50,6 +50,7 @@ func (d *description) checkMessage(t *testing.T, described message, goType refle
 		described = d.Components.Responses[path.Base(described.Ref)]
 	}
 	delete(described.Content, "application/octet-stream")
+	delete(described.Content, "multipart/form-data")
 	if goType == nil {
 		assert.Empty(t, described.Content, location)
 		return

@@ -30,7 +30,7 @@ func EstimateExpansionMemory(spec *api.JobSpec) (size int64) {
 	for _, url := range spec.LiteralInputs {
 		size += estimateSidecars(url)
 	}
-	cellKeyCount := min(strings.Count(spec.Tasks, table.URLScheme), maxNamedKeyCount) * (1 + sidecarCount)
+	cellKeyCount := min(table.EstimateURLCount(spec.Tasks), maxNamedKeyCount) * (1 + sidecarCount)
 	size += int64(cellKeyCount*memoryPerDerivedKey + min(strings.Count(spec.Tasks, "\n"), table.MaxRowCount)*memoryPerRow)
 	patternCount := 0
 	for _, url := range spec.Inputs {

@@ -64,7 +64,7 @@ func computeRequestDigest(request ...any) ([]byte, error) {
 }
 
 func getSubmitTimeout(spec *api.JobSpec) time.Duration {
-	keyCount := (len(spec.Inputs) + len(spec.LiteralInputs) + strings.Count(spec.Tasks, table.URLScheme)) * (1 + len(spec.Sidecars))
+	keyCount := (len(spec.Inputs) + len(spec.LiteralInputs) + table.EstimateURLCount(spec.Tasks)) * (1 + len(spec.Sidecars))
 	return min(job.RequestTimeout+time.Duration(keyCount)*timeoutPerNamedKey, AbandonTimeout/2)
 }
 

@@ -32,7 +32,7 @@ func (p *parsedSpec) parseTable(spec *api.JobSpec) error {
 		return rpc.Errorf(rpc.Invalid, "split excludes tasks and each")
 	}
 	if p.table = table.NewBuilder(spec.Environment); spec.Tasks != "" {
-		p.inputs = make([]input, 0, min(strings.Count(spec.Tasks, table.URLScheme), maxNamedKeyCount))
+		p.inputs = make([]input, 0, min(table.EstimateURLCount(spec.Tasks), maxNamedKeyCount))
 		if err := p.table.AddSheet(spec.Tasks, p.addInput); err != nil {
 			return rpc.Errorf(rpc.Invalid, "the table of tasks, %w", err)
 		}

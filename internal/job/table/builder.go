@@ -58,10 +58,13 @@ func (b *Builder) addName(name string) error {
 	return err
 }
 
+// EstimateURLCount returns an upper bound of a sheet's pinned cells. A search for all of URLScheme would stop at each s.
+func EstimateURLCount(sheet string) int { return strings.Count(sheet, "://") }
+
 // AddSheet adds the rows of a CSV or TSV text. It calls addURL once for each distinct cell that is pinned.
 func (b *Builder) AddSheet(text string, addURL func(url string) error) error {
 	lineCount := min(strings.Count(text, "\n"), MaxRowCount)
-	isAdded, namesSize := make(map[string]struct{}, min(lineCount, strings.Count(text, URLScheme))), 0
+	isAdded, namesSize := make(map[string]struct{}, min(lineCount, EstimateURLCount(text))), 0
 	b.rowEnds = make([]int, 0, lineCount)
 	b.cells.Grow(len(text))
 	addHeader := func(names []string) error {

@@ -23,16 +23,26 @@ type sheetReader struct {
 	// separator is zero if the header has one column. Each of separators then makes a row ragged: it may be a row of
 	// a table below a title.
 	separator byte
+	// endsCell is set for the separators and the line ends.
+	endsCell [256]bool
 	// lineNumber is that of the start of remainder.
 	lineNumber int
 }
 
-// newSheetReader takes the separator from the header, since no valid name contains one.
 func newSheetReader(text string) *sheetReader {
 	r := &sheetReader{remainder: strings.TrimPrefix(text, byteOrderMark), lineNumber: 1}
+	r.detectSeparator()
+	for character := range r.endsCell {
+		r.endsCell[character] = r.isSeparator(byte(character)) || character == '\n' || character == '\r'
+	}
+	return r
+}
+
+// detectSeparator takes the separator from the header, since no valid name contains one.
+func (r *sheetReader) detectSeparator() {
 	if rest, hasHint := strings.CutPrefix(r.remainder, "sep="); hasHint && strings.IndexAny(rest, "\r\n") == 1 {
 		r.separator, r.remainder = rest[0], rest[1:] // Excel's declaration.
-		return r
+		return
 	}
 	for line := range strings.FieldsFuncSeq(r.remainder, func(c rune) bool { return c == '\r' || c == '\n' }) {
 		if strings.Trim(line, separators+` "`) == "" {
@@ -43,7 +53,6 @@ func newSheetReader(text string) *sheetReader {
 		}
 		break
 	}
-	return r
 }
 
 // readRecord appends the cells of the next record. remainder is not empty.
@@ -75,8 +84,8 @@ func (r *sheetReader) isSeparator(character byte) bool {
 }
 
 func (r *sheetReader) findCellEnd() int {
-	for index := range len(r.remainder) {
-		if character := r.remainder[index]; r.isSeparator(character) || character == '\n' || character == '\r' {
+	for index, character := range []byte(r.remainder) {
+		if r.endsCell[character] {
 			return index
 		}
 	}
