@@ -7,6 +7,8 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/klauspost/compress/s2"
+
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job/table/tablepb"
@@ -182,12 +184,14 @@ func (b *Builder) countOccurrences() []uint32 {
 func (b *Builder) encode() (header, pages []byte, err error) {
 	pageRowCount := min(maxPageRowCount, maxPageSize/max(1, b.maxSize))
 	b.header.RowCount, b.header.PageRowCount = uint32(len(b.rowEnds)), uint32(pageRowCount)
-	pages = make([]byte, 0, b.cells.Len()+2*len(b.rowEnds))
+	var cells, compressed []byte
 	occurrences := b.countOccurrences()
 	for firstRow, start := 0, 0; firstRow < len(b.rowEnds); firstRow += pageRowCount {
 		endRow := min(firstRow+pageRowCount, len(b.rowEnds))
 		end := b.rowEnds[endRow-1]
-		page := tablepb.Page{Cells: b.cells.String()[start:end], Occurrences: occurrences[firstRow:endRow]}
+		cells = append(cells[:0], b.cells.String()[start:end]...)
+		compressed = s2.Encode(compressed[:cap(compressed)], cells)
+		page := tablepb.Page{CompressedCells: compressed, Occurrences: occurrences[firstRow:endRow]}
 		encoded, err := page.MarshalVT()
 		if err != nil {
 			return nil, nil, err

@@ -6,8 +6,11 @@ package table
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/klauspost/compress/s2"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/glob"
@@ -58,8 +61,12 @@ func (s *tableSource) buildSheetRows(ctx context.Context, firstRow, endRow int) 
 	if err := s.readMessage(ctx, start, end, &stored); err != nil {
 		return nil, err
 	}
+	text, err := s2.Decode(nil, stored.CompressedCells)
+	if err != nil {
+		return nil, fmt.Errorf("%w: page %d of its table: %w", ErrUnusable, pageIndex, err)
+	}
 	width := len(s.header.Columns)
-	cells := strings.Split(stored.Cells, "\x00")[rowIndex*width:][:(endRow-firstRow)*width]
+	cells := strings.Split(string(text), "\x00")[rowIndex*width:][:(endRow-firstRow)*width]
 	page := sheetPage{
 		tableSource: s, buckets: map[string]*metadatapb.BucketRef{},
 		objectsByURL: make(map[string]*cellObjects, endRow-firstRow),

@@ -288,8 +288,8 @@ func (x *Selection) GetSelectsDirectories() bool {
 
 type Page struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Row after row, each cell followed by a NUL.
-	Cells string `protobuf:"bytes,1,opt,name=cells,proto3" json:"cells,omitempty"`
+	// An S2 block: row after row, each cell followed by a NUL.
+	CompressedCells []byte `protobuf:"bytes,3,opt,name=compressed_cells,json=compressedCells,proto3" json:"compressed_cells,omitempty"`
 	// For each row, the number of identical rows before it.
 	Occurrences   []uint32 `protobuf:"varint,2,rep,packed,name=occurrences,proto3" json:"occurrences,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -326,11 +326,11 @@ func (*Page) Descriptor() ([]byte, []int) {
 	return file_internal_job_table_tablepb_table_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Page) GetCells() string {
+func (x *Page) GetCompressedCells() []byte {
 	if x != nil {
-		return x.Cells
+		return x.CompressedCells
 	}
-	return ""
+	return nil
 }
 
 func (x *Page) GetOccurrences() []uint32 {
@@ -367,10 +367,10 @@ const file_internal_job_table_tablepb_table_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x12\n" +
 	"\x04glob\x18\x02 \x01(\tR\x04glob\x12*\n" +
 	"\x11dot_element_count\x18\x03 \x01(\rR\x0fdotElementCount\x12/\n" +
-	"\x13selects_directories\x18\x04 \x01(\bR\x12selectsDirectories\">\n" +
-	"\x04Page\x12\x14\n" +
-	"\x05cells\x18\x01 \x01(\tR\x05cells\x12 \n" +
-	"\voccurrences\x18\x02 \x03(\rR\voccurrencesB;Z9github.com/mobula-store/mobula/internal/job/table/tablepbb\x06proto3"
+	"\x13selects_directories\x18\x04 \x01(\bR\x12selectsDirectories\"Y\n" +
+	"\x04Page\x12)\n" +
+	"\x10compressed_cells\x18\x03 \x01(\fR\x0fcompressedCells\x12 \n" +
+	"\voccurrences\x18\x02 \x03(\rR\voccurrencesJ\x04\b\x01\x10\x02B;Z9github.com/mobula-store/mobula/internal/job/table/tablepbb\x06proto3"
 
 var (
 	file_internal_job_table_tablepb_table_proto_rawDescOnce sync.Once
