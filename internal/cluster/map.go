@@ -92,6 +92,17 @@ func (m *Map) GetBucketByID(id uint64) *clusterpb.Bucket {
 // ListBuckets returns the users' buckets in name order.
 func (m *Map) ListBuckets() []*clusterpb.Bucket { return sortByName(m.buckets) }
 
+// ListBucketsWithSecondCopies returns those with more than one copy in each site, in name order.
+func (m *Map) ListBucketsWithSecondCopies() []*clusterpb.Bucket {
+	selected := map[uint64]*clusterpb.Bucket{}
+	for _, bucket := range m.buckets {
+		if bucket.CopiesPerSite > 1 {
+			selected[bucket.Id] = bucket
+		}
+	}
+	return sortByName(selected)
+}
+
 // GetUser returns a user.
 func (m *Map) GetUser(id uint64) *clusterpb.User { return m.users[id] }
 

@@ -38,11 +38,9 @@ func formatPolicy(clusterMap *cluster.Map, t topology) string {
 	var policy strings.Builder
 	fmt.Fprint(&policy, clusterMap.GetDataSites(), clusterMap.IsRemovalTemporary())
 	hasSecondCopies := clusterMap.HasLoneSite()
-	for _, bucket := range clusterMap.ListBuckets() {
-		if bucket.CopiesPerSite > 1 {
-			hasSecondCopies = true
-			fmt.Fprint(&policy, " ", bucket.Id, ":", clusterMap.GetPlacementEpoch())
-		}
+	for _, bucket := range clusterMap.ListBucketsWithSecondCopies() {
+		hasSecondCopies = true
+		fmt.Fprint(&policy, " ", bucket.Id, ":", clusterMap.GetPlacementEpoch())
 	}
 	if !hasSecondCopies {
 		return policy.String()

@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // holdCheckInterval separates the checks for expired holds while there are holds.
@@ -38,14 +39,14 @@ func (s *Server) expireHolds(ctx context.Context, local *replica) {
 				s.logger.Warn("snapshot holds did not expire", "error", err)
 			}
 		}
-		var nextCheck <-chan time.Time
+		// A check visits all holds, so it does not follow each change among hundreds.
 		if len(published.Holds) > 0 {
-			nextCheck = time.After(holdCheckInterval)
+			wait.Pause(ctx, holdCheckInterval)
+			continue
 		}
 		select {
 		case <-ctx.Done():
 		case <-published.HoldsChanged:
-		case <-nextCheck:
 		}
 	}
 }
