@@ -3,7 +3,8 @@
 import csv
 import io
 import os
-from collections.abc import Iterable, Mapping
+import sys
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import asdict, dataclass, field
 from typing import Any, ClassVar, Protocol, runtime_checkable
 
@@ -62,47 +63,61 @@ class DataFrame(Protocol):
     @property
     def index(self) -> Any: ...
 
-    def to_csv(self, *, index: bool, quoting: Any) -> str: ...
+    @property
+    def columns(self) -> Any: ...
+
+    def items(self) -> Iterable[tuple[Any, Any]]: ...
 
 
 Table = DataFrame | Iterable[Mapping[str, object]]
 
 
 def format_value(value: object) -> str:
-    """Return the text of a variable. None and NaN are empty."""
-    if value is None or (isinstance(value, float) and value != value):
-        return ""
+    """Return the text of a variable. None, NaN, and pandas' NA and NaT are empty."""
     if isinstance(value, os.PathLike) or (isinstance(value, Iterable) and not isinstance(value, str)):
         raise TypeError(f"a variable is text or a number, not {type(value).__name__}: {value!r:.100}")
-    return str(value)
+    # A comparison with NA has no truth value.
+    is_missing = value is None or value is getattr(sys.modules.get("pandas"), "NA", None) or value != value
+    return "" if is_missing else str(value)
 
 
 def format_table(table: Table) -> str:
     """Return the CSV text of table. Each cell is quoted, so that no separator in it is taken for the table's."""
-    if isinstance(table, DataFrame):
-        # An index without a name only numbers the rows.
-        text = table.to_csv(index=any(name is not None for name in table.index.names), quoting=csv.QUOTE_ALL)
-    else:
-        text = _format_rows(table)
-    # The service skips such a row, as a blank line of a spreadsheet. Its task would be missing.
-    for index, line in enumerate(csv.reader(io.StringIO(text, newline=""))):
-        if index > 0 and not "".join(line).strip():
-            raise ValueError(f"row {index - 1} of tasks has only empty cells")
-    return text
-
-
-def _format_rows(rows: Iterable[Mapping[str, object]]) -> str:
-    text, columns = io.StringIO(), list[str]()
+    lines = _iterate_data_frame(table) if isinstance(table, DataFrame) else _iterate_mappings(table)
+    text = io.StringIO()
     writer = csv.writer(text, quoting=csv.QUOTE_ALL)
+    index = -1
+    for index, line in enumerate(lines):
+        cells = [format_value(value) for value in line]
+        # The service skips such a line, as a blank one of a spreadsheet. Its task would be missing.
+        if not "".join(cells).strip():
+            raise ValueError(f"row {index - 1} of tasks has only empty cells" if index else "tasks has no column names")
+        writer.writerow(cells)
+    if index < 1:
+        raise ValueError("tasks has no rows")
+    return text.getvalue()
+
+
+def _iterate_data_frame(frame: DataFrame) -> Iterator[Iterable[object]]:
+    """Yield the header and then the rows."""
+    if frame.columns.nlevels > 1:
+        raise ValueError(f"tasks has {frame.columns.nlevels} levels of column names, expected 1: {frame.columns[0]!r}")
+    # An index without a name only numbers the rows.
+    levels = [(name, level) for level, name in enumerate(frame.index.names) if name is not None]
+    columns = [(name, frame.index.get_level_values(level)) for name, level in levels] + list(frame.items())
+    yield [name for name, _ in columns]
+    # The elements of an array keep their type, so the float32 0.1 is not printed as a float64.
+    yield from zip(*(column.array for _, column in columns), strict=True)
+
+
+def _iterate_mappings(rows: Iterable[Mapping[str, object]]) -> Iterator[Iterable[object]]:
+    """Yield the header and then the rows."""
+    columns = list[str]()
     for index, row in enumerate(rows):
         if not isinstance(row, Mapping):
             raise TypeError(f"tasks must be a pandas DataFrame or have mappings, but row {index} is {row!r:.100}")
         if index == 0:
-            columns = list(row)
-            writer.writerow(columns)
+            yield (columns := list(row))
         if row.keys() != set(columns):
             raise ValueError(f"row {index} of tasks has the columns {list(row)}, and the first has {columns}")
-        writer.writerow([format_value(row[column]) for column in columns])
-    if not columns:
-        raise ValueError("tasks has no rows")
-    return text.getvalue()
+        yield [row[column] for column in columns]

@@ -1,0 +1,34 @@
+"""The conversion of cells, which needs no cluster."""
+
+import numpy
+import pandas
+import pytest
+
+from mobula.spec import format_table
+
+converters = pytest.mark.parametrize("convert", [list, pandas.DataFrame])
+
+
+@converters
+@pytest.mark.parametrize("missing", [None, float("nan"), numpy.float32("nan"), pandas.NA, pandas.NaT])
+def test_missing_value_is_empty(convert, missing):
+    rows = [{"a": False, "b": numpy.float32(0.1), "c": missing}]
+    assert format_table(convert(rows)) == '"a","b","c"\r\n"False","0.1",""\r\n'
+
+
+@converters
+@pytest.mark.parametrize("cell", [["x"], ("x",), {"x"}, {"x": 1}, b"x", numpy.array([1, 2])])
+def test_cell_must_be_a_scalar(convert, cell):
+    with pytest.raises(TypeError, match=type(cell).__name__):
+        format_table(convert([{"a": cell}]))
+
+
+def test_columns_must_have_one_level():
+    frame = pandas.DataFrame({"sample": ["s1"], "depth": [1]}).groupby("sample").agg({"depth": ["max"]})
+    with pytest.raises(ValueError, match="2 levels"):
+        format_table(frame.reset_index())
+
+
+def test_named_levels_of_the_index_are_columns():
+    frame = pandas.DataFrame({"a": [1], "b": [2.5]}).set_index("a", append=True)
+    assert format_table(frame) == '"a","b"\r\n"1","2.5"\r\n'
