@@ -176,7 +176,7 @@ func addSandboxFlags(command *cobra.Command, image, init *string, sidecars, envi
 	flags.Func("image", "run in the image `NAME[@sha256:DIGEST]`, or on the host (default: the cluster's default image)",
 		newTextParser(image))
 	assets := flags.StringArray("asset", nil, "present the file or directory `PATH_OR_URL` read-only in the working directory under its last name")
-	flags.StringVar(init, "init", "", "run `CMD` once on each node; every task sees the files that it leaves")
+	flags.StringVar(init, "init", "", "run `CMD` once for the job; every task sees the files that it leaves")
 	flags.StringArrayVar(sidecars, "sidecar", nil, "also present KEY+`SUFFIX`, or for OLD=NEW the key with its suffix replaced")
 	flags.StringArrayVar(environment, "env", nil, "set `NAME=VALUE` in every task")
 	addLimitFlags(flags, limits)

@@ -226,8 +226,15 @@ func (e *execution) runFileReducer(output io.Writer) (*jobpb.Failure, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !jobplan.IsPassThrough(e.plan, e.attempt.task.Stage-1) {
+	switch {
+	case !jobplan.IsPassThrough(e.plan, e.attempt.task.Stage-1):
 		task.Stdin, task.StdinCheck = e.startReduceInput()
+		task.NameClashAdvice = "the tasks of the previous phase must write distinct names"
+	case e.plan.KeepsPaths:
+		task.NameClashAdvice = "a path starts below its own argument's literal directory, so select both with " +
+			"one prefix, glob or pair of braces, as in 'quant/{s1,s2}/quant.sf'"
+	default:
+		task.NameClashAdvice = "--keep-paths presents inputs under their paths"
 	}
 	return e.runCommands(task, output)
 }

@@ -92,6 +92,8 @@ type Task struct {
 	Variables []string
 	// InputTree, unless nil, is the content of $MOBULA_INPUT_DIR. It excludes Input.
 	InputTree []File
+	// NameClashAdvice ends the message for two files of InputTree with one name.
+	NameClashAdvice string
 	// InputURL is $MOBULA_INPUT.
 	InputURL string
 	// Stdout receives the output as it is produced.
@@ -175,7 +177,7 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 	if request.HasInputTree = task.InputTree != nil; request.HasInputTree {
 		if failure := checkTreeNames(task.InputTree, api.OutputConflict); failure != nil {
 			if failure.Code == api.OutputConflict {
-				failure.Message += "; --keep-paths presents inputs under their paths, and maps must write distinct names"
+				failure.Message += "; " + task.NameClashAdvice
 			}
 			return failure, nil
 		}
