@@ -19,6 +19,19 @@ That missed an input which a run had left out, and a script that passes one ID t
 Provenance alone would not do, because another step may publish files of the same input there. So such a job must be in the chain of reused jobs or have the same leading maps, and its results must list the key.
 That costs a listing of the prefix, a read of each foreign key, and a scan of each such job's results. Until the phase ends, both files exist.
 
+**N640, files of reducers and of edited rows.** After a sample was renamed in the sheet, `typo.bam` stayed beside `A.bam`, and the next step counted both. Reducers' files were never deleted.
+A reducer or group now loses its files like an input, matched by the group's value and not its number. The phase must be unchanged, since another reduce command over reused maps is a second analysis,
+and no task may have failed, since `--allow-partial` would delete what that task contributed. For rows that a sheet no longer has:
+
+| Option | Objection |
+| --- | --- |
+| Delete their files | A sheet cut down to one row for a test would delete the cohort, whose reads may be gone |
+| Delete them if a new row has the same objects | Infers a rename. Rows share objects, or have none |
+| Reject the submission | An edited row usually writes the same names again, which is known only afterwards |
+| **Fail at the end, and name the files** | Chosen. No work is lost, and a job with `--after` does not start |
+
+Only jobs whose chains of `--reuse` meet count, so batches with the same commands can share a prefix. Listings keep the rule of version 3, where a run over a subset is usual. Each such job lists its prefix once more for each stage.
+
 **N349, stale sidecars.** All files had the time 2000-01-01, so that no index looked older than its data. That also hid the warning of samtools for an index that was stale.
 An input and its sidecars now have their objects' times, and the files of one task are published with one time. A task's description grows by 7 bytes.
 An index that was uploaded before its BAM now draws a false warning. On a kernel without overlay metacopy the time is set on the stored inode, which copies of an object share, so concurrent tasks over two such copies can see each other's.

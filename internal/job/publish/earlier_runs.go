@@ -7,7 +7,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"slices"
 	"strings"
 	"sync"
 
@@ -17,9 +16,21 @@ import (
 
 const listingPageSize = 1000
 
-// listEarlierRuns returns the reused job and the other runs of the same step that may have stale files under the prefix.
-// Those are the jobs that it reuses or retries in turn, and those with its leading maps or this job's.
-func (p *Publisher) listEarlierRuns(ctx context.Context, current *currentFiles) (runs []earlierJob, _ error) {
+// earlierRun is another job with this job's prefix.
+type earlierRun struct {
+	plan *jobpb.Plan
+	// isPredecessor means that this job retries it. The other fields are then unset.
+	isPredecessor bool
+	// isRelated means that its chain of reused and retried jobs meets this job's.
+	isRelated bool
+	// hasSameMaps means that it has the leading maps of this job or of the reused one.
+	hasSameMaps bool
+}
+
+// listEarlierRuns returns those that isSelected accepts of the reused job and the other writers of the prefix.
+func (p *Publisher) listEarlierRuns(
+	ctx context.Context, current *currentFiles, isSelected func(*earlierRun) bool,
+) (runs []*earlierRun, _ error) {
 	writerIDs, err := p.listOtherWriters(ctx, current)
 	if err != nil {
 		return nil, err
@@ -27,7 +38,12 @@ func (p *Publisher) listEarlierRuns(ctx context.Context, current *currentFiles) 
 	writerIDs[p.plan.ReusedJobId] = true
 	err = p.retry(func() error {
 		runs = nil
-		isAncestor, digests, err := p.listAncestors(ctx)
+		reused, err := p.findRecord(ctx, p.plan.ReusedJobId)
+		if err != nil {
+			return err
+		}
+		rootIDs := map[string]string{}
+		ownRootID, err := p.findRootID(ctx, p.plan.ReusedJobId, rootIDs)
 		if err != nil {
 			return err
 		}
@@ -36,10 +52,19 @@ func (p *Publisher) listEarlierRuns(ctx context.Context, current *currentFiles) 
 			if err != nil {
 				return err
 			}
-			plan := record.GetPlan()
-			hasSameMaps := slices.ContainsFunc(digests, func(digest []byte) bool { return bytes.Equal(digest, plan.GetMapDigest()) })
-			if p.hasSamePrefix(plan) && (isAncestor[id] || hasSameMaps) {
-				runs = append(runs, earlierJob{id: id, isReused: true})
+			if !p.hasSamePrefix(record.GetPlan()) || record.Removed {
+				continue
+			}
+			rootID, err := p.findRootID(ctx, id, rootIDs)
+			if err != nil {
+				return err
+			}
+			run := &earlierRun{plan: record.Plan, isRelated: rootID == ownRootID}
+			if digest := run.plan.MapDigest; len(digest) > 0 {
+				run.hasSameMaps = bytes.Equal(digest, p.plan.MapDigest) || bytes.Equal(digest, reused.GetPlan().GetMapDigest())
+			}
+			if isSelected(run) {
+				runs = append(runs, run)
 			}
 		}
 		return nil
@@ -51,33 +76,30 @@ func (p *Publisher) hasSamePrefix(other *jobpb.Plan) bool {
 	return other.GetPublishBucket().GetId() == p.plan.PublishBucket.Id && other.PublishPrefix == p.plan.PublishPrefix
 }
 
-// listAncestors returns the chain of reused and retried jobs, and the map digests of this job and of the reused one.
-func (p *Publisher) listAncestors(ctx context.Context) (isAncestor map[string]bool, digests [][]byte, _ error) {
-	isAncestor, digests = map[string]bool{}, [][]byte{p.plan.MapDigest}
-	for id := p.plan.ReusedJobId; id != "" && !isAncestor[id]; {
-		record, err := p.findRecord(ctx, id)
-		if err != nil {
-			return nil, nil, err
-		}
-		if digest := record.GetPlan().GetMapDigest(); id == p.plan.ReusedJobId && len(digest) > 0 {
-			digests = append(digests, digest)
-		}
-		isAncestor[id], id = true, cmp.Or(record.GetRetryOfId(), record.GetPlan().GetReusedJobId())
+// findRootID returns the first job of the chain of reused and retried jobs that ends in id. rootIDs caches the results.
+func (p *Publisher) findRootID(ctx context.Context, id string, rootIDs map[string]string) (string, error) {
+	if rootID, isKnown := rootIDs[id]; isKnown {
+		return rootID, nil
 	}
-	return isAncestor, digests, nil
+	rootIDs[id] = id
+	record, err := p.findRecord(ctx, id)
+	if parentID := cmp.Or(record.GetRetryOfId(), record.GetPlan().GetReusedJobId()); parentID != "" {
+		rootIDs[id], err = p.findRootID(ctx, parentID, rootIDs)
+	}
+	return rootIDs[id], err
 }
 
-// listOtherWriters returns the jobs that have made, of this job's successful inputs, files that it does not have.
+// listOtherWriters returns the other jobs that have objects under the prefix which are none of this job's files.
 // A cancellation ends the listing, since the prefix may be large, and the next such job finds the rest.
 func (p *Publisher) listOtherWriters(ctx context.Context, current *currentFiles) (map[string]bool, error) {
 	writerIDs := map[string]bool{}
 	var mutex sync.Mutex
 	recordWriter := func(file *targetFile) error {
 		stored, err := findObject(ctx, p.objects, file.FileLocation)
-		if origin := stored.GetAttributes().GetProvenance(); current.hasSucceeded[origin.GetInputUrl()] {
+		if id := stored.GetAttributes().GetProvenance().GetJobId(); id != "" && id != p.plan.Id {
 			mutex.Lock()
 			defer mutex.Unlock()
-			writerIDs[origin.JobId] = true
+			writerIDs[id] = true
 		}
 		return err
 	}

@@ -78,8 +78,10 @@ type Publication struct {
 	// IsLost means that a staged file is gone, so the task must run again.
 	IsLost bool
 
-	stage         uint32
-	rowKey        []byte
+	stage  uint32
+	rowKey []byte
+	// taskName identifies the task within its stage, in any job.
+	taskName      string
 	formatVersion uint32
 	provenance    *metadatapb.Provenance
 	files         []*targetFile
@@ -119,20 +121,26 @@ func (p *Publisher) NewPublication(stage uint32, rowKey, body []byte) (*Publicat
 	if err != nil || len(result.Files) == 0 || KeepsFilesHidden(p.plan, stage) {
 		return nil, err
 	}
-	return p.newPublication(stage, rowKey, result), nil
+	return newPublication(p.plan, stage, rowKey, result), nil
 }
 
-func (p *Publisher) newPublication(stage uint32, rowKey []byte, result *jobpb.Result) *Publication {
+func newPublication(plan *jobpb.Plan, stage uint32, rowKey []byte, result *jobpb.Result) *Publication {
 	publication := &Publication{stage: stage, rowKey: rowKey, formatVersion: result.FormatVersion}
 	publication.provenance = &metadatapb.Provenance{
-		JobId: p.plan.Id, Phase: jobplan.GetLastPhase(p.plan, stage), SubmitterId: p.plan.OwnerId,
+		JobId: plan.Id, Phase: jobplan.GetLastPhase(plan, stage), SubmitterId: plan.OwnerId,
 		InputVersion: result.InputVersion,
 	}
-	if stage == 0 {
+	switch {
+	case stage == 0:
 		publication.provenance.InputUrl = jobplan.DescribeInput(rowKey, result.Row)
+		publication.taskName = publication.provenance.InputUrl
+	case jobplan.HasGroups(plan, stage):
+		publication.taskName = result.GetGroup()
+	default:
+		publication.taskName = string(rowKey)
 	}
 	for _, file := range result.Files {
-		location := GetFileLocation(p.plan, stage, rowKey, file)
+		location := GetFileLocation(plan, stage, rowKey, file)
 		target := &targetFile{OutputFile: file, FileLocation: location, publication: publication}
 		publication.files = append(publication.files, target)
 	}

@@ -3,10 +3,11 @@ package publish
 // A task that runs again may write other names than before. Its earlier files would then be duplicates.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -17,73 +18,79 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// earlierJob is a job whose files this one replaces.
-type earlierJob struct {
-	id string
-	// isReused is set with --reuse and --overwrite, and otherwise the job is a predecessor of this retry.
-	isReused bool
-}
-
-// currentFiles describes the successful results of one stage of this job.
+// currentFiles describes this job's results up to one stage.
 type currentFiles struct {
-	// hasSucceeded is indexed by getTaskName.
+	// hasSucceeded has the task names of that stage. hasName has the file names of all those stages.
 	hasSucceeded, hasName map[string]bool
+	hasFailure            bool
 }
 
-// DeleteReplacedFiles follows a stage. It deletes the files that a successful task has published in an earlier job, and no longer has.
-// Those jobs are a retry's predecessors and, with --reuse and --overwrite, the earlier runs of the leading maps.
+// DeleteReplacedFiles follows a stage. It deletes the files that a successful task has published in an earlier job, and
+// no longer has. Those jobs are a retry's predecessors and, with --reuse and --overwrite, the earlier runs of the stage.
 func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error {
-	isRepeatedRun := p.plan.ReusedJobId != "" && p.plan.Overwrites && jobplan.HasLeadingMap(p.plan)
-	replacesRuns := isRepeatedRun && stage == 0
+	replacesRuns := p.plan.ReusedJobId != "" && p.plan.Overwrites && !jobplan.IsPassThrough(p.plan, stage)
 	if p.plan.PublishBucket == nil || p.pinOwnerID == "" && !replacesRuns {
 		return nil
 	}
-	var earlierJobs []earlierJob
-	if err := p.retry(func() (err error) { earlierJobs, err = p.listPredecessors(ctx); return err }); err != nil {
+	var runs []*earlierRun
+	if err := p.retry(func() (err error) { runs, err = p.listPredecessors(ctx); return err }); err != nil {
 		return err
 	}
 	current, err := p.listCurrentFiles(ctx, stage)
-	if err == nil && replacesRuns {
-		var runs []earlierJob
-		runs, err = p.listEarlierRuns(ctx, current)
-		earlierJobs = append(earlierJobs, runs...)
+	// A reducer that lacks a failed task's output may also lack files for that reason alone.
+	if replacesRuns = replacesRuns && (stage == 0 || !current.hasFailure); err == nil && replacesRuns {
+		var reused []*earlierRun
+		reused, err = p.listEarlierRuns(ctx, current, func(run *earlierRun) bool { return p.repeatsStage(run, stage) })
+		runs = append(runs, reused...)
 	}
-	for _, earlier := range earlierJobs {
+	for _, run := range runs {
 		if err != nil {
 			break
 		}
-		err = p.visitResults(ctx, earlier.id, stage, func(publications []*Publication) error {
+		err = p.visitResults(ctx, run.plan, stage, func(publications []*Publication, _ bool) error {
 			replaced := slices.DeleteFunc(listFiles(publications), func(file *targetFile) bool {
-				return !current.hasSucceeded[file.publication.getTaskName()] || current.hasName[file.Name]
+				return !current.hasSucceeded[file.publication.taskName] || current.hasName[file.Name]
 			})
-			return p.visitFiles(ctx, replaced, func(file *targetFile) error { return p.deleteReplacedFile(ctx, earlier, file) })
+			return p.visitFiles(ctx, replaced, func(file *targetFile) error { return p.deleteReplacedFile(ctx, run, file) })
 		})
 	}
 	return err
 }
 
-func (p *Publisher) listCurrentFiles(ctx context.Context, stage uint32) (*currentFiles, error) {
-	current := &currentFiles{hasSucceeded: map[string]bool{}, hasName: map[string]bool{}}
-	return current, p.visitResults(ctx, p.plan.Id, stage, func(publications []*Publication) error {
-		for _, publication := range publications {
-			current.hasSucceeded[publication.getTaskName()] = true
-			for _, file := range publication.files {
-				current.hasName[file.Name] = true
-			}
-		}
-		return nil
-	})
+// repeatsStage reports whether this job's stage replaces that of run. Another reduce command over the same maps is a
+// second analysis, whose files stand beside those of the first.
+func (p *Publisher) repeatsStage(run *earlierRun, stage uint32) bool {
+	if stage == 0 {
+		return run.isRelated || run.hasSameMaps
+	}
+	stages := run.plan.Stages
+	return run.isRelated && int(stage) < len(stages) && proto.Equal(stages[stage], p.plan.Stages[stage])
 }
 
-// getTaskName identifies the publication's task within its stage, in any job.
-func (p *Publication) getTaskName() string { return cmp.Or(p.provenance.InputUrl, string(p.rowKey)) }
+func (p *Publisher) listCurrentFiles(ctx context.Context, lastStage uint32) (_ *currentFiles, err error) {
+	current := &currentFiles{hasName: map[string]bool{}}
+	for stage := uint32(0); stage <= lastStage && err == nil; stage++ {
+		current.hasSucceeded = map[string]bool{}
+		err = p.visitResults(ctx, p.plan, stage, func(publications []*Publication, hasFailure bool) error {
+			current.hasFailure = current.hasFailure || hasFailure
+			for _, publication := range publications {
+				current.hasSucceeded[publication.taskName] = true
+				for _, file := range publication.files {
+					current.hasName[file.Name] = true
+				}
+			}
+			return nil
+		})
+	}
+	return current, err
+}
 
-// visitResults streams the successful results of a job's stage, as publications of this job.
+// visitResults streams the successful results of a stage of plan, which has this job's prefix, in pages.
 func (p *Publisher) visitResults(
-	ctx context.Context, jobID string, stage uint32, visit func([]*Publication) error,
+	ctx context.Context, plan *jobpb.Plan, stage uint32, visit func(page []*Publication, hasFailure bool) error,
 ) error {
 	return p.retry(func() error {
-		return shuffle.ScanRows(ctx, p.objects.Metadata, jobID, stage, false, func(rows []*metadatapb.TaskResult) error {
+		return shuffle.ScanRows(ctx, p.objects.Metadata, plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			var publications []*Publication
 			for _, row := range rows {
 				result, err := jobresult.DecodeResult(row)
@@ -91,24 +98,30 @@ func (p *Publisher) visitResults(
 					return err
 				}
 				if !row.Failed {
-					publications = append(publications, p.newPublication(stage, row.Task, result))
+					publications = append(publications, newPublication(plan, stage, row.Task, result))
 				}
 			}
-			return visit(publications)
+			return visit(publications, len(publications) < len(rows))
 		})
 	})
 }
 
-// deleteReplacedFile deletes the version that the earlier job's result lists, and never a later one.
-func (p *Publisher) deleteReplacedFile(ctx context.Context, earlier earlierJob, file *targetFile) error {
+// isPublishedAs reports whether stored is this file of a committed result, and not a later object with its key.
+func (f *targetFile) isPublishedAs(stored *metadatapb.Object) bool {
+	origin, own := stored.GetAttributes().GetProvenance(), f.publication.provenance
+	if f.publication.stage == 0 {
+		// A file that was reused in place has the provenance of a still earlier job.
+		return origin.GetInputUrl() == own.InputUrl && holdsFile(stored, f.OutputFile)
+	}
+	return origin.GetJobId() == own.JobId && holdsFile(stored, f.OutputFile)
+}
+
+// deleteReplacedFile deletes the version that the earlier run's result lists, and never a later one.
+func (p *Publisher) deleteReplacedFile(ctx context.Context, run *earlierRun, file *targetFile) error {
 	stored, err := findObject(ctx, p.objects, file.FileLocation)
 	origin := stored.GetAttributes().GetProvenance()
-	isReplaced := origin.GetJobId() == earlier.id && !origin.GetIsShared()
-	if earlier.isReused {
-		// A file that was reused in place has the provenance of a still earlier job.
-		isReplaced = origin.GetInputUrl() == file.publication.provenance.InputUrl
-	}
-	if isReplaced && holdsFile(stored, file.OutputFile) {
+	isExclusive := origin.GetJobId() == run.plan.Id && !origin.GetIsShared()
+	if file.isPublishedAs(stored) && (isExclusive || !run.isPredecessor) {
 		// The epoch keeps a superseded scheduler from deleting anything.
 		condition := &metadatapb.Condition{SourceBlobId: stored.Blob.Id, JobId: p.plan.Id, JobEpoch: p.epoch}
 		condition.Etag = stored.FormatETag()
@@ -138,7 +151,7 @@ func (p *Publisher) findRecord(ctx context.Context, id string) (*jobpb.Record, e
 
 // listPredecessors returns none if another job over the snapshot is running or has succeeded, because it may have
 // reused their files in place. Only a retry that format version 2 started can have such a sibling; see checkFileUsers.
-func (p *Publisher) listPredecessors(ctx context.Context) (predecessors []earlierJob, _ error) {
+func (p *Publisher) listPredecessors(ctx context.Context) (predecessors []*earlierRun, _ error) {
 	if p.pinOwnerID == "" {
 		return nil, nil
 	}
@@ -148,7 +161,9 @@ func (p *Publisher) listPredecessors(ctx context.Context) (predecessors []earlie
 			return nil, err
 		}
 		if state := record.GetState(); hasEndedWithoutSuccess(record) {
-			predecessors = append(predecessors, earlierJob{id: ids[0]})
+			if !record.Removed {
+				predecessors = append(predecessors, &earlierRun{plan: record.Plan, isPredecessor: true})
+			}
 		} else if ids[0] != p.plan.Id && (state == jobpb.State_STATE_RUNNING || state == jobpb.State_STATE_SUCCEEDED) {
 			return nil, nil
 		}

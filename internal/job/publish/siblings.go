@@ -25,7 +25,7 @@ func (p *Publication) describeSiblings() {
 	}
 	windowSize := min(len(p.files), maxSiblingCount+1)
 	if windowSize < len(p.files) {
-		taskHash = checksum.Compute(fmt.Append(nil, p.provenance.Phase, p.getTaskName()))
+		taskHash = checksum.Compute(fmt.Append(nil, p.provenance.Phase, p.taskName))
 	}
 	for index, file := range p.files {
 		start := min(max(0, index-maxSiblingCount/2), len(p.files)-windowSize)

@@ -39,7 +39,7 @@ func (r *runner) countResults(acknowledged []stageCounts) (map[uint32]metadata.P
 	return counts, nil
 }
 
-// endJob commits the final state. A job that cannot continue has abortReason, and no acknowledged counts.
+// endJob commits the final state. With abortReason the job fails. One that cannot continue has no acknowledged counts.
 func (r *runner) endJob(acknowledged []stageCounts, abortReason string) error {
 	if err := r.waitFor(r.claimed); err != nil {
 		return err
@@ -101,6 +101,7 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 	markEnded(record, progress, counts)
 	if abortReason != "" {
 		record.State, record.Error = jobpb.State_STATE_FAILED, abortReason
+		record.PinsExpired = r.record.PinsExpired
 	}
 	record.EndedUnixMs = time.Now().UnixMilli()
 	if err := job.PutRecordInTerm(r.ctx, r.objects.Metadata, record, nonce); err != nil {

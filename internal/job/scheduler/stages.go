@@ -196,7 +196,11 @@ func (r *runner) runStages() error {
 			upstreamFailure = jobplan.NewFailure(api.UpstreamFailed, "not run, because %d of the inputs failed; --allow-partial reduces over the others", failedCount)
 		}
 	}
-	return r.endJob(counts, "")
+	message, err := r.publisher.DescribeStaleFiles(r.ctx)
+	if err != nil {
+		return err
+	}
+	return r.endJob(counts, message)
 }
 
 // beginStage returns the keys of the rows that were committed under earlier schedulers.

@@ -19,7 +19,7 @@ func TestReuseWithOverwriteDeletesTheFilesThatAnInputNoLongerWrites(t *testing.T
 		f.putObjects(inputs)
 		status, _ := f.runToEnd(spec, expectedState)
 		spec.Reuse, spec.Overwrite = status.ID, true
-		require.Equal(t, expectedNames, strings.ReplaceAll(strings.Join(f.listKeys(f.bucket, "published/"), " "), "published/", ""))
+		require.Equal(t, expectedNames, f.listPublishedNames())
 	}
 	runAgain(map[string]string{"in/a": "a1 edited moved\n", "in/b": "b1\n", "in/c": "c1\n"}, api.JobSucceeded, "a1 b1 c1 edited moved")
 	// A client's object stays, even with the same bytes, and so does a name that another input has taken.
@@ -43,6 +43,74 @@ func TestReuseWithOverwriteDeletesTheFilesThatAnInputNoLongerWrites(t *testing.T
 	// Files under another prefix are no duplicates.
 	spec.Publish = f.getURL("other/")
 	runAgain(map[string]string{"in/c": "c3\n"}, api.JobSucceeded, "a2 c.stats c2 edited moved")
+}
+
+// runToError returns the status of a job that must fail as a whole.
+func (f *fixture) runToError(spec api.JobSpec) *api.JobStatus {
+	status := f.waitForStatus(f.submitJob(spec), func(status *api.JobStatus) bool { return status.State.IsFinal() })
+	require.Equal(f, api.JobFailed, status.State)
+	require.NotEmpty(f, status.Error)
+	return status
+}
+
+func (f *fixture) listPublishedNames() string {
+	return strings.ReplaceAll(strings.Join(f.listKeys(f.bucket, "published/"), " "), "published/", "")
+}
+
+func TestReuseWithOverwriteDeletesTheFilesThatAReducerNoLongerWrites(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, 1)
+	const writeNames = `for name in $(cat); do echo 1 >"$MOBULA_OUTPUT_DIR/$name"; done`
+	for _, pattern := range []string{"", "in/(.)"} {
+		f := newFixture(t, running)
+		reduce := api.Phase{Type: api.Reduce, Command: writeNames, GroupByKey: pattern}
+		spec := f.newPublishingSpec(mapPhase(`read names; [ "$names" != fail ]; echo $names`), reduce)
+		spec.AllowPartial = true
+		runAgain := func(inputs map[string]string, expectedState api.JobState, expectedNames string) {
+			f.putObjects(inputs)
+			status, _ := f.runToEnd(spec, expectedState)
+			spec.Reuse, spec.Overwrite = status.ID, true
+			require.Equal(t, expectedNames, f.listPublishedNames())
+		}
+		runAgain(map[string]string{"in/b": "b1 edited\n", "in/c": "c1\n"}, api.JobSucceeded, "b1 c1 edited")
+		// The new group takes the number of the first. A client's object stays.
+		runAgain(map[string]string{"in/a": "a1\n", "in/b": "b2\n", "in/c": "c2\n", "published/edited": "1\n"},
+			api.JobSucceeded, "a1 b2 c2 edited")
+		runAgain(map[string]string{"in/c": "fail\n"}, api.JobFailed, "a1 b2 c2 edited")
+		runAgain(map[string]string{"in/c": "c3\n"}, api.JobSucceeded, "a1 b2 c3 edited")
+		spec.Phases[1].Command = `cat >"$MOBULA_OUTPUT_DIR/second$MOBULA_GROUP"`
+		f.runToEnd(spec, api.JobSucceeded)
+		require.Contains(t, f.listPublishedNames(), "a1 b2 c3 edited second")
+	}
+}
+
+func TestReuseFailsWhileThePrefixHasFilesOfAnotherSheet(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	merge := api.Phase{Type: api.ReduceFiles, Command: `echo >"$MOBULA_OUTPUT_DIR/$sample.bam"`, GroupBy: "sample"}
+	newSpec := func(rows, reusedID string) api.JobSpec {
+		spec := f.newTableSpec("sample\n"+rows, mapPhase(`echo >"$MOBULA_OUTPUT_DIR/$sample.lane"`), merge)
+		spec.Publish, spec.Overwrite, spec.Reuse = f.getURL("published/"), true, reusedID
+		spec.Output = spec.Publish + "stdout/"
+		return spec
+	}
+	// Neither an unrelated run of the same commands nor the stdout of a related one counts.
+	f.runToEnd(newSpec("batch\n", ""), api.JobSucceeded)
+	first, _ := f.runToEnd(newSpec("a\n", ""), api.JobSucceeded)
+	second, _ := f.runToEnd(newSpec("a\ntypo\n", first.ID), api.JobSucceeded)
+	staleList := ": " + f.getURL("published/typo.bam") + ", " + f.getURL("published/typo.lane") + ";"
+	var failed *api.JobStatus
+	for _, reusedID := range []string{first.ID, second.ID} {
+		failed = f.runToError(newSpec("a\nb\n", reusedID))
+		require.Contains(t, failed.Error, staleList)
+	}
+	require.Contains(t, f.listPublishedNames(), "typo.bam typo.lane")
+	for _, key := range []string{"published/typo.bam", "published/typo.lane"} {
+		require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, key, nil))
+	}
+	status, _ := f.waitForEnd(f.retryJob(failed.ID, api.Limits{}), api.JobSucceeded)
+	require.EqualValues(t, 2, status.ReusedCount)
+	f.runToEnd(newSpec("a\nb\n", status.ID), api.JobSucceeded)
 }
 
 func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {

@@ -150,7 +150,7 @@ func TestTables(t *testing.T) {
 			first, _ := f.runToEnd(spec, api.JobSucceeded)
 			f.putObjects(map[string]string{"b": "z"})
 			spec.Tasks, spec.Reuse, spec.Overwrite = f.newTableSpec("n,f\n2,@b\n1,@a\n").Tasks, first.ID, true
-			f.runToEnd(spec, api.JobSucceeded)
+			require.Contains(f, f.runToError(spec).Error, f.getURL("published/3.y"))
 			require.Equal(f, []string{"published/1.x", "published/2.z", "published/3.y"}, f.listKeys(f.bucket, "published/"))
 			for _, key := range []string{"published/2.z", "out/" + first.ID + "/task-00001"} {
 				input, _ := f.getObject(key).DescribeInput()
@@ -259,6 +259,9 @@ func TestGroups(t *testing.T) {
 			require.Contains(f, results[5].Error.Message, "--keep-paths")
 			spec.KeepPaths = true
 			require.Equal(f, "./a/x.sf ./b/x.sf ./c/y.sf ./d/y.sf ./z.sf\n", f.runJob(spec))
+			spec.Inputs = []string{f.getURL("q/a/x.sf"), f.getURL("q/b/x.sf")}
+			_, results = f.runToEnd(spec, api.JobFailed)
+			require.Contains(f, results[2].Error.Message, "select both with one prefix")
 		},
 	}
 	for name, test := range tests {
