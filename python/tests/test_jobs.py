@@ -24,15 +24,15 @@ def test_map_and_reduce_with_progress_results_and_outputs(client, bucket, capsys
 
 def test_failed_job_raises_and_can_be_retried(client, bucket):
     bucket.put_object("a", b"0")
-    slow = bucket.put_object("b", b"3")
-    job = client.submit_job(
-        Map('echo why >&2; sleep "$(cat)"; echo done'), inputs=bucket.url, limits={"timeout_seconds": 2}
-    )
-    with pytest.raises(mobula.JobFailedError, match=r"1 of 2 failed\n.*/b: .*\(Timeout\)\n  why"):
+    large = bucket.put_object("b", b"2M")
+    # A time limit would also fail the other input on a busy machine.
+    command = 'echo why >&2; head -c "$(cat)" /dev/zero >file; echo done'
+    job = client.submit_job(Map(command), inputs=bucket.url, limits={"disk_bytes": 1 << 20})
+    with pytest.raises(mobula.JobFailedError, match=r"1 of 2 failed\n.*/b: .*\(DiskLimitExceeded\)\n  why"):
         job.read_output()
     assert job.read_output(check=False) == b"done\n"
-    assert [result["input"] for result in job.list_results(failed_only=True)] == [slow]
-    assert job.retry(limits={"timeout_seconds": 60}).read_output() == b"done\ndone\n"
+    assert [result["input"] for result in job.list_results(failed_only=True)] == [large]
+    assert job.retry(limits={"disk_bytes": 8 << 20}).read_output() == b"done\ndone\n"
 
 
 @pytest.mark.parametrize("line_count", [3, 400_000])
