@@ -98,13 +98,12 @@ func TestConsoleShowsTheClusterAndJobs(t *testing.T) {
 	require.NoError(t, err)
 	alice := c.NewClient(client.Config{Endpoints: c.Status.Endpoints[devcluster.West], AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey})
 	require.NoError(t, alice.CreateBucket(t.Context(), "runs"))
-	const markup = `<img id=injected src=x onerror=alert(1)>`
 	var writers sync.WaitGroup
 	for index := range 30 {
 		writers.Go(func() {
 			key, content := fmt.Sprintf("lane/sample-%02d.vcf", index), "good"
 			if index == 7 {
-				key, content = "lane/"+markup, markup
+				key, content = "lane/"+injectedMarkup, injectedMarkup
 			}
 			_, err := alice.PutObject(t.Context(), "runs", key, []byte(content), client.PutOptions{})
 			assert.NoError(t, err)
@@ -116,7 +115,7 @@ func TestConsoleShowsTheClusterAndJobs(t *testing.T) {
 		require.NoError(t, err)
 		return id
 	}
-	failedJob := submitJob(alice, `grep -q good || { cat "$MOBULA_INPUT_FILE" >&2; exit 2; } # `+markup)
+	failedJob := submitJob(alice, `grep -q good || { cat "$MOBULA_INPUT_FILE" >&2; exit 2; } # `+injectedMarkup)
 	submitJob(alice, `case $MOBULA_INPUT in *-29.vcf) sleep 600;; esac; wc -l`)
 	administratorJob := submitJob(c.East, "wc -c")
 	writers.Go(func() {
@@ -140,7 +139,7 @@ func TestConsoleShowsTheClusterAndJobs(t *testing.T) {
 	b.runSteps(chromedp.Click(`a[href$="` + failedJob + `"]`))
 	b.waitForText("NonZeroExit", `Succeeded\s+29`)
 	b.saveScreenshot("job")
-	require.Equal(t, 3, strings.Count(b.evaluateText("document.body.innerText"), markup), "expected in the command, the key and stderr")
+	require.Equal(t, 3, strings.Count(b.evaluateText("document.body.innerText"), injectedMarkup), "expected in the command, the key and stderr")
 	require.Equal(t, "null", b.evaluateText(`document.getElementById("injected")`))
 
 	b.runSteps(chromedp.Click("#sign-out"))

@@ -13,6 +13,8 @@ export const createBadge = (tone, text) => createElement(`span.badge.${tone}`, t
 export const createBanner = (tone, text) => text && createElement(`p.banner.${tone}`, text);
 export const createNote = (text) => createElement("div.muted", text);
 
+export const createLink = (href, content, selector = "a") => Object.assign(createElement(selector, content), { href });
+
 // setKey names an element for patchChildren.
 function setKey(element, key) {
   element.dataset.key = key;
@@ -49,6 +51,8 @@ export function formatBytes(bytes) {
   const exponent = Math.min(Math.floor(Math.log2(Math.max(bytes, 1)) / 10), 5);
   return `${Number((bytes / 1024 ** exponent).toFixed(1))} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][exponent]}`;
 }
+
+export const formatTime = (text) => new Date(text).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 
 export function formatDuration(seconds) {
   if (seconds < 60) return `${formatCount(Math.max(seconds, 0))} s`;

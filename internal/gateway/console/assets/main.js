@@ -1,10 +1,13 @@
 // Sign-in, routing and periodic refresh.
 
+import { runAction } from "./actions.js";
 import { ApiError, fetchJson } from "./api.js";
 import { renderCluster } from "./cluster.js";
 import { renderJob, renderJobs } from "./jobs.js";
+import { renderBuckets, renderObjects } from "./objects.js";
 import { patchChildren } from "./patch.js";
-import { formatRoute, parseRoute } from "./route.js";
+import { formatRoute, getViewKey, parseRoute } from "./route.js";
+import { renderLog } from "./tasks.js";
 
 const refreshMilliseconds = 3000;
 // Browsers limit the rate of history.replaceState, and a search can scan a job's results.
@@ -19,26 +22,33 @@ let session = null;
 // generation identifies the newest refresh, sign-in or sign-out, so that a late reply never replaces its effect.
 let generation = 0;
 let refreshTimer, scrollTimer;
-// renderedPath and renderedAt describe the view's content. pendingScrollY is applied once that is there.
-let renderedPath, renderedAt, pendingScrollY;
+// renderedKey and renderedAt describe the view's content. pendingScrollY is applied once that is there.
+let renderedKey, renderedAt, pendingScrollY;
 
-function showError(message) {
-  getElement("error").hidden = !message;
-  getElement("error").textContent = message ?? "";
+// An action's error has a banner of its own, which a refresh leaves alone.
+function showError(message, id = "error") {
+  getElement(id).hidden = !message;
+  getElement(id).textContent = message ?? "";
+}
+
+function selectSection(path) {
+  if (["/buckets", "/objects"].includes(path)) return "buckets";
+  return session.isAdministrator && !path.startsWith("/jobs") ? "cluster" : "jobs";
 }
 
 function renderView(route) {
-  const jobId = route.path.match(/^\/jobs\/([\w-]+)$/)?.[1];
-  const showsCluster = session.isAdministrator && !route.path.startsWith("/jobs");
+  const section = selectSection(route.path);
   getElement("cluster-link").hidden = !session.isAdministrator;
-  getElement("cluster-link").ariaCurrent = showsCluster;
-  getElement("jobs-link").ariaCurrent = !showsCluster;
-  if (showsCluster) return renderCluster(session);
+  for (const name of ["cluster", "jobs", "buckets"]) getElement(`${name}-link`).ariaCurrent = name === section;
+  if (section === "cluster") return renderCluster(session);
+  if (section === "buckets") return route.path === "/objects" ? renderObjects(session, route) : renderBuckets(session);
+  const [, jobId, logId] = route.path.match(/^\/jobs\/([\w-]+)(?:\/logs\/([\w-]+))?$/) ?? [];
+  if (logId) return renderLog(session, jobId, logId);
   return jobId ? renderJob(session, route, jobId) : renderJobs(session, route);
 }
 
 function showFailure(error) {
-  if (error.code === "NotFound") view.replaceChildren();
+  if (["NotFound", "NoSuchBucket", "AccessDenied"].includes(error.code)) view.replaceChildren();
   showStale(describeError(error));
 }
 
@@ -69,18 +79,19 @@ async function refreshView() {
 // enterRoute keeps the content, and the position, when only the page or the search changes.
 function enterRoute() {
   clearTimeout(scrollTimer);
-  const { path, search } = parseRoute();
+  const route = parseRoute(), key = getViewKey(route);
+  showError(null, "action-error");
   // patchChildren leaves a focused field alone.
-  for (const field of view.querySelectorAll("input.search")) field.value = search;
-  pendingScrollY = history.state?.scrollY ?? (path === renderedPath ? scrollY : 0);
-  if (path !== renderedPath) view.replaceChildren();
-  renderedPath = path;
+  for (const field of view.querySelectorAll("input.search")) field.value = route.search;
+  pendingScrollY = history.state?.scrollY ?? (key === renderedKey ? scrollY : 0);
+  if (key !== renderedKey) view.replaceChildren();
+  renderedKey = key;
   refreshView();
 }
 
 // The history entry changes before the hashchange event, and must not get the previous view's position.
 function saveScrollPosition() {
-  if (pendingScrollY === undefined && parseRoute().path === renderedPath) history.replaceState({ scrollY }, "");
+  if (pendingScrollY === undefined && getViewKey(parseRoute()) === renderedKey) history.replaceState({ scrollY }, "");
 }
 
 function setSession(next, message) {
@@ -114,10 +125,20 @@ getElement("sign-out").addEventListener("click", () => {
 });
 
 view.addEventListener("input", ({ target }) => {
-  history.replaceState(history.state, "", formatRoute({ ...parseRoute(), search: target.value, page: 1 }));
+  history.replaceState(history.state, "", formatRoute({ ...parseRoute(), search: target.value, page: 1, cursor: "" }));
   generation++;
   clearTimeout(refreshTimer);
   refreshTimer = setTimeout(refreshView, debounceMilliseconds);
+});
+
+view.addEventListener("click", async ({ target }) => {
+  const button = target.closest("button[data-action]"), actingSession = session;
+  if (!button) return;
+  showError(null, "action-error");
+  const error = await runAction(session, button).catch((failure) => failure);
+  if (session !== actingSession) return;
+  if (error) showError(`Could not ${button.dataset.action}: ${describeError(error)}`, "action-error");
+  refreshView();
 });
 
 history.scrollRestoration = "manual";
