@@ -238,7 +238,7 @@ func (r *sourceReader) Read(buffer []byte) (int, error) {
 		}
 		source = reopened
 	}
-	read, err := source.readRange(r.offset, min(int64(len(buffer)), chunkSize, source.size-r.offset), false)
+	read, err := source.readRange(r.offset, min(int64(len(buffer)), chunkSize, source.size-r.offset), throughCache)
 	defer read.Buffer.Release()
 	if r.offset += int64(len(read.Data)); r.offset == source.size {
 		r.sources, r.offset = r.sources[1:], 0

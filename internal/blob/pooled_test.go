@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"hash/maphash"
 	"io"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/chunkpool"
 )
@@ -54,4 +56,29 @@ func TestChunksAreNotReusedWhileInFlight(t *testing.T) {
 	_, err = io.Copy(destination, reader)
 	require.NoError(t, err)
 	requireSameBytes(t, data, destination.content)
+}
+
+func TestOnlyRepeatedChunksOfStreamsFillThePageCache(t *testing.T) {
+	s := &server{history: &readHistory{seed: maphash.MakeSeed()}}
+	request := &blobpb.ReadRequest{Id: makeID(1), Offset: chunkSize}
+	require.Equal(t, throughCache, s.selectReadMode(request), "a short range")
+	request.Lease = 1
+	require.Equal(t, pastCache, s.selectReadMode(request))
+	require.Equal(t, throughCache, s.selectReadMode(request))
+	request.Id = makeID(2)
+	require.Equal(t, pastCache, s.selectReadMode(request))
+}
+
+func TestDirectAndCachedReadsReturnTheSameRanges(t *testing.T) {
+	c := newTestCluster(t, vfs.NewMem(), makeBackgroundTuning())
+	node := addStorageNode(t, c.network, "east-2", "east", Config{FS: vfs.Default, Directory: t.TempDir()}, makeBackgroundTuning())
+	data := makeData(1, 3*chunkSize+700_001)
+	require.NoError(t, storeData(node.store, 1, data))
+	for _, offset := range []int{0, 0, 1, 1, 4096, blockSize + 5} {
+		for _, end := range []int{len(data), len(data) - 1, 2 * chunkSize} {
+			read, err := readBlob(t.Context(), c.client, describeBlob(1, data, node), int64(offset), int64(end-offset))
+			require.NoError(t, err)
+			requireSameBytes(t, data[offset:end], read)
+		}
+	}
 }

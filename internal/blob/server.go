@@ -2,6 +2,7 @@ package blob
 
 import (
 	"context"
+	"hash/maphash"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,6 +31,7 @@ type server struct {
 	readers   *leaseTable[*largeCopy]
 	refusals  *refusalTable
 	creations creationTable
+	history   *readHistory
 
 	readSlots, replicationSlots chan struct{}
 	chunkCount, commitCount     atomic.Int32
@@ -47,6 +49,7 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads
 		readers:          newLeaseTable[*largeCopy](store.tuning.leaseTimeout),
 		refusals:         newRefusalTable(maxRefusalCount),
 		creations:        creationTable{creations: map[key]creation{}},
+		history:          &readHistory{seed: maphash.MakeSeed()},
 		readSlots:        make(chan struct{}, maxConcurrentReads),
 		replicationSlots: make(chan struct{}, maxConcurrentReplications),
 	}
@@ -225,10 +228,23 @@ func (s *server) readChunk(request *blobpb.ReadRequest) (data chunkpool.Slice, l
 	if err := o.compareContent(request.Size, request.Checksum); err != nil {
 		return data, nil, err
 	}
-	if data, err = o.readRange(request.Offset, request.Length, request.UseParity); err == nil && request.WithLabel {
+	data, err = o.readRange(request.Offset, request.Length, s.selectReadMode(request))
+	if err == nil && request.WithLabel {
 		label, err = o.readLabel()
 	}
 	return data, label, err
+}
+
+// selectReadMode takes a request with a lease as part of a stream.
+func (s *server) selectReadMode(request *blobpb.ReadRequest) readMode {
+	switch {
+	case request.UseParity:
+		return withParity
+	case request.Lease != 0 && !s.history.recordRead(makeKey(request.Id), request.Offset):
+		return pastCache
+	default:
+		return throughCache
+	}
 }
 
 func (s *server) handleRanges(ctx context.Context, _ rpc.NodeID, request *blobpb.RangesRequest) (*blobpb.BatchResponse, error) {
@@ -252,7 +268,7 @@ func (s *server) handleRanges(ctx context.Context, _ rpc.NodeID, request *blobpb
 			return nil, err
 		}
 		defer o.release()
-		read, err := o.readRange(r.Offset, r.Length, false)
+		read, err := o.readRange(r.Offset, r.Length, throughCache)
 		data := read.Data // The batch's buffers are left to the garbage collector.
 		if len(data) < len(o.data)/2 {
 			data = append([]byte(nil), data...) // The batch must not retain whole records for short ranges.

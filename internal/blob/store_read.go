@@ -79,8 +79,17 @@ func checkRange(offset, length, size int64) error {
 	return nil
 }
 
-// readRange returns at most chunkSize verified bytes. With useParity it corrects those of a large copy.
-func (o openCopy) readRange(offset, length int64, useParity bool) (read chunkpool.Slice, err error) {
+// readMode selects how a large copy is read.
+type readMode int
+
+const (
+	throughCache readMode = iota
+	pastCache
+	withParity
+)
+
+// readRange returns at most chunkSize verified bytes.
+func (o openCopy) readRange(offset, length int64, mode readMode) (read chunkpool.Slice, err error) {
 	if err := checkRange(offset, length, o.size); err != nil {
 		return read, err
 	}
@@ -90,10 +99,13 @@ func (o openCopy) readRange(offset, length int64, useParity bool) (read chunkpoo
 	if o.large == nil {
 		return chunkpool.Slice{Data: o.data[offset : offset+length]}, nil
 	}
-	if read = chunkpool.AllocateSlice(int(length)); useParity {
-		err = o.large.readCorrected(read.Data, offset)
-	} else {
+	switch read = chunkpool.AllocateSlice(int(length)); mode {
+	case throughCache:
 		err = o.large.readAt(o.large.store.fs, read.Data, offset)
+	case pastCache:
+		err = o.large.readAt(directFS{o.large.store.fs, dataSuffix}, read.Data, offset)
+	case withParity:
+		err = o.large.readCorrected(read.Data, offset)
 	}
 	if err != nil {
 		read.Buffer.Release()
