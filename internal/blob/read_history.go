@@ -1,8 +1,8 @@
 package blob
 
-// Most large objects are downloaded once between evictions. Filling the page cache for that costs a quarter of the node's
-// CPU time, or several times all of it on a guest that returns free memory, and evicts the inputs of jobs. So a stream's
-// chunk enters the cache only with its second read. See journal/bulk-cpu.md.
+// Most large objects are downloaded once between evictions. Filling the page cache for that costs a sixth of the node's
+// CPU time, or half on a guest that returns free memory, and evicts the inputs of jobs. So a stream's chunk enters the
+// cache only with its second read. See journal/bulk-cpu.md.
 
 import (
 	"hash/maphash"

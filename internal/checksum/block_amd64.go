@@ -1,7 +1,7 @@
 package checksum
 
-// hash/crc32 reads three places of a page in turn, which defeats the prefetcher: on bytes that a disk has just delivered it
-// reaches a sixth of its rate. Folding reads them in order. See journal/bulk-cpu.md.
+// hash/crc32 reads three offsets of a page in turn, which defeats the prefetcher: on bytes that a disk has just
+// delivered it reaches a sixth of its rate. Folding reads them in order. See journal/bulk-cpu.md.
 
 import "github.com/klauspost/cpuid/v2"
 

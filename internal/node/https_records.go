@@ -1,6 +1,7 @@
 package node
 
-// A download over HTTPS would cost a system call, and a wake-up of the client, for each TLS record. See journal/bulk-cpu.md.
+// A download over HTTPS would cost a system call, and a wake-up of the client, for each TLS record.
+// See journal/bulk-cpu.md.
 
 import (
 	"cmp"

@@ -128,7 +128,7 @@ func (s *stream) writeBuffer(frames, attachment []byte) error {
 	return nil
 }
 
-// encryptBuffers returns the TLS records of first and second, which must be the next bytes that are written to the socket.
+// encryptBuffers returns the TLS records of first and second, which must be the next bytes on the socket.
 func (s *stream) encryptBuffers(first, second []byte) (records []byte, err error) {
 	size := len(first) + len(second)
 	s.socket.SwapRecords(allocateBuffer(size + size/256 + 64)[:0]) // 22 bytes of overhead for each record

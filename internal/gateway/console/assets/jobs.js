@@ -36,7 +36,8 @@ function createProgress(job) {
 const createJobLink = (id) => createLink(`#/jobs/${id}`, createElement("code", id));
 
 export async function renderJobs(credentials, route) {
-  const { jobs, next_cursor: hasOlderJobs } = await fetchJson(credentials, "jobs", { limit: maxListedJobCount, newest_first: true });
+  const parameters = { limit: maxListedJobCount, newest_first: true };
+  const { jobs, next_cursor: hasOlderJobs } = await fetchJson(credentials, "jobs", parameters);
   if (jobs.length === 0) return [createCard("Jobs", null, createNote("There are no jobs. Start one with mobula run."))];
   const matches = jobs
     .filter((job) => matchesSearch(route.search, job.id, job.name, job.owner, job.state, job.waiting && "waiting", job.inputs ?? [], job.phases.map((phase) => phase.command)))
