@@ -148,3 +148,5 @@ Both ran on that day, which makes them the probable cause. One client's jobs now
 | Two tests of queued jobs, `TestMaxTasksBoundsTheRunningTasks` | By reading: they needed a task to outlast the test's next step, or to overlap another | The task waits for a file. No assertion changed |
 | Three tests of the sandbox in which a task must end within 3 or 4 s | By reading: the task had the lowest weight | It has the normal one. No limit changed |
 | `TestAsOrdinaryUser` | It ignored `-parallel`, and so ran one test for each core | It passes on `-parallel` and `-timeout` |
+| The Python client's test of a retry | By reading: one input had to end within the 2 s that the other exceeded | A disk limit fails that input |
+| `TestClientsOverHTTP` and its TLS form | A deadlock on four cores with `-parallel 3`: their parallel subtests waited for a slot, and every slot had a test that waited for room for its cluster | The subtests run in goroutines, all at once |

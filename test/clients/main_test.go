@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,14 +35,14 @@ func TestClientsOverTLS(t *testing.T) { checkClients(t, true) }
 func checkClients(t *testing.T, useTLS bool) {
 	c := harness.StartCluster(t, devcluster.Options{StorageNodes: 2, TLS: useTLS})
 	t.Run("healthy", func(t *testing.T) {
+		// With t.Parallel, these would wait for the slots of tests that wait for this cluster's end.
+		var checks sync.WaitGroup
+		defer checks.Wait()
 		for name, check := range map[string]func(*session){
 			"aws-cli": checkAWSCLI, "boto3": checkBoto3, "rclone": checkRclone, "s5cmd": checkS5cmd,
 			"samtools": checkSamtools, "abandoned-reads": checkAbandonedReads, "inline-output": checkInlineOutput,
 		} {
-			t.Run(name, func(t *testing.T) {
-				t.Parallel()
-				check(newSession(t, c))
-			})
+			checks.Go(func() { t.Run(name, func(t *testing.T) { check(newSession(t, c)) }) })
 		}
 	})
 	t.Run("election", func(t *testing.T) { checkSamtoolsDuringElection(newSession(t, c)) })
