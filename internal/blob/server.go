@@ -130,7 +130,9 @@ func (s *server) handleChunk(request *blobpb.ChunkRequest) (*blobpb.ChunkRespons
 		return nil, errUploadEnded
 	}
 	u, err := s.uploads.acquire(request.Lease, func() *upload {
-		return s.store.newPartUpload(request.SizeHint, Part{request.UploadId, request.PartNumber})
+		created := s.store.newPartUpload(request.SizeHint, Part{request.UploadId, request.PartNumber})
+		created.minFreeBytes = request.MinFreeBytes
+		return created
 	})
 	if err == nil {
 		err = u.writeChunk(request.Data, request.Offset)

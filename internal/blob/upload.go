@@ -27,6 +27,8 @@ type upload struct {
 	store    *Store
 	path     string
 	sizeHint int64
+	// minFreeBytes is the space that the upload must leave.
+	minFreeBytes int64
 	// slot, unless nil, takes the chunks. The upload then has exactly sizeHint bytes, and path is the assembly's.
 	slot *slot
 
@@ -100,7 +102,8 @@ func (u *upload) writeChunk(chunk []byte, offset int64) error {
 // prepareChunk validates a chunk and allocates its space. The caller holds mutex.
 func (u *upload) prepareChunk(offset, size int64) error {
 	s := u.store
-	if err := cmp.Or(u.err, s.appender.getRejection(), s.space.checkFreeBytes(max(size, u.sizeHint-u.acceptedBytes))); err != nil {
+	requiredBytes := max(size, u.sizeHint-u.acceptedBytes) + u.minFreeBytes
+	if err := cmp.Or(u.err, s.appender.getRejection(), s.space.checkFreeBytes(requiredBytes)); err != nil {
 		return err
 	}
 	_, isDuplicate := u.writtenChunks[offset]

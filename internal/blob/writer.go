@@ -23,6 +23,9 @@ var errWriterClosed = rpc.Errorf(rpc.Invalid, "writer has been committed or abor
 // Writer streams one large copy to one node, with a bounded window of chunks in flight.
 // Abort may be called from any goroutine; the other methods must not be concurrent.
 type Writer struct {
+	// MinFreeBytes is the space that the copy must leave on its node. It is set before the first chunk.
+	MinFreeBytes int64
+
 	client   *Client
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
@@ -63,7 +66,7 @@ func (w *Writer) WriteChunk(chunk chunkpool.Slice) error {
 	w.acknowledgements = append(w.acknowledgements, acknowledged)
 	request := &blobpb.ChunkRequest{
 		Lease: w.lease.request.Lease, Offset: w.size, SizeHint: w.sizeHint, Established: w.established.Load(),
-		UploadId: w.part.UploadID, PartNumber: w.part.Number,
+		UploadId: w.part.UploadID, PartNumber: w.part.Number, MinFreeBytes: w.MinFreeBytes,
 	}
 	w.size += size
 	w.client.writeWindowBytes.Add(size)

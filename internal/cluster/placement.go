@@ -31,6 +31,8 @@ type PlacementRequest struct {
 	CopiesPerSite int
 	// IsExtraCopy selects only nodes that stay below ExtraCopyFillPercent.
 	IsExtraCopy bool
+	// IsTaskOutput selects only nodes that keep their client reserve.
+	IsTaskOutput bool
 	// Chosen nodes already have, or will have, a copy. Exclude nodes have failed this write.
 	Chosen, Exclude []rpc.NodeID
 	// Site, if set, limits the result to one node of that site, whatever other copies are missing.
@@ -56,8 +58,8 @@ type target struct {
 	live                    bool
 	isInMaintenance, isSlow bool
 	freeBytes               int64
-	// extraCopyBytes is the part of freeBytes that extra copies may take.
-	extraCopyBytes int64
+	// These are the parts of freeBytes that extra copies and task outputs may take.
+	extraCopyBytes, taskOutputBytes int64
 	// weight is 1 for the average node of a site.
 	weight float64
 	// site is an index into copysets.sites.
@@ -92,6 +94,7 @@ func (p *placement) buildTargets() []target {
 		targets[index] = target{id: rpc.NodeID(node.Id), live: state.isStoreLive(), freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
 		targets[index].isInMaintenance, targets[index].isSlow = node.IsInMaintenance(), state.isSlow()
 		targets[index].extraCopyBytes = ComputeExtraCopySpace(state.status)
+		targets[index].taskOutputBytes = freeBytes - ComputeClientReserve(state.status)
 	}
 	for siteIndex, site := range p.getCopysets().sites {
 		var meanWeight float64
@@ -240,6 +243,9 @@ func (c *chooser) isEligible(index int32) bool {
 func (c *chooser) hasSpace(node *target) bool {
 	if c.request.IsExtraCopy {
 		return node.extraCopyBytes >= max(c.request.Size, 1)
+	}
+	if c.request.IsTaskOutput {
+		return node.taskOutputBytes >= max(c.request.Size, 1)
 	}
 	return node.freeBytes >= max(c.request.Size, 1)
 }

@@ -2,7 +2,6 @@ package object_test
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestRefusedDeletionCancelsAnUnfinishedOne(t *testing.T) {
@@ -99,15 +97,12 @@ func TestRetryRecognizesADeletionThatAnotherRequestFinished(t *testing.T) {
 }
 
 // A job's scheduler gives its tasks the quota less this estimate.
-func TestKnownBugUndecidedWriteCountsAgainstTaskOutputs(t *testing.T) {
+func TestUndecidedWriteDoesNotCountAgainstTaskOutputs(t *testing.T) {
 	f := newStagingFixture(t)
 	f.KillNode(eastStore)
 	f.KillNode(westStore)
 	f.abandonWrite("key", "data").ticket.Close()
 	require.NoError(t, f.west.RefreshUsage(t.Context()))
-	var violation error
-	if usedBytes, _ := f.west.EstimateUsedBytes(f.bucket.OwnerId); usedBytes > 0 {
-		violation = fmt.Errorf("usedBytes is %d, although no node has received a byte", usedBytes)
-	}
-	testenv.ExpectBug(t, "N324", violation)
+	usedBytes, _ := f.west.EstimateUsedBytes(f.bucket.OwnerId)
+	require.Zero(t, usedBytes)
 }

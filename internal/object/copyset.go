@@ -38,7 +38,8 @@ type copySet struct {
 	// proposed holds the copies that a record may name, from the first commit attempt on.
 	proposed []*blobpb.Copy
 	// mayBeStaged makes every later copy provisional: the abort of the staged record may be lost.
-	mayBeStaged bool
+	mayBeStaged  bool
+	isTaskOutput bool
 }
 
 // Destination is the key that a hidden object is to be renamed to. Both keys must belong to one shard.
@@ -113,7 +114,16 @@ func (c *copySet) chooseNodes(size int64, chosen []rpc.NodeID) ([]rpc.NodeID, er
 	chosen, _ = c.selectBySite(chosen)
 	return c.service.Member.ChooseNodes(cluster.PlacementRequest{
 		Size: size, CopiesPerSite: c.service.Member.GetMap().CountCopiesPerSite(c.destination.Bucket.Id), Chosen: chosen, Exclude: c.excluded,
+		IsTaskOutput: c.isTaskOutput,
 	})
+}
+
+// getMinFreeBytes returns the space that a copy must leave on node.
+func (c *copySet) getMinFreeBytes(node rpc.NodeID) int64 {
+	if !c.isTaskOutput {
+		return 0
+	}
+	return cluster.ComputeClientReserve(c.service.Member.GetNodeStatus(node))
 }
 
 // waitForNodes is chooseNodes that waits out a short failover.
@@ -179,7 +189,7 @@ func (c *copySet) replicateMissing(ctx context.Context, size int64, checksum uin
 		}
 		source := c.newBlob(size, checksum, c.durable)
 		replicationErr = c.createCopies(nodes, func(node rpc.NodeID) error {
-			return c.service.Blobs.Replicate(ctx, node, c.ticket.ID, source)
+			return c.service.Blobs.ReplicateWithReserve(ctx, node, c.ticket.ID, source, c.getMinFreeBytes(node))
 		})
 		if isSourceGone(replicationErr) {
 			c.durable = nil

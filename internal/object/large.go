@@ -28,6 +28,7 @@ func (c *copySet) startLargeStore(ctx context.Context, sizeHint int64, preferred
 	store := &largeStore{copySet: c, streams: map[rpc.NodeID]*blob.Writer{}}
 	for _, node := range append(nodes, preferred...) {
 		store.streams[node] = c.service.Blobs.NewWriter(ctx, node, c.ticket.ID, sizeHint, c.part)
+		store.streams[node].MinFreeBytes = c.getMinFreeBytes(node)
 	}
 	return store, nil
 }

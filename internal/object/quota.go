@@ -57,6 +57,11 @@ func (t *usageTracker) getUsedBytes(ownerID uint64) int64 {
 	return t.storedBytes[ownerID] + t.reservedBytes[ownerID] + t.finishedBytes[ownerID] + t.unreadBytes[ownerID]
 }
 
+// getCertainBytes omits the writes that may still fail, and the parts that await their removal. It requires the mutex.
+func (t *usageTracker) getCertainBytes(ownerID uint64) int64 {
+	return t.storedBytes[ownerID] - t.byOwner[ownerID].UncertainPartBytes - t.byOwner[ownerID].StagedBytes
+}
+
 // OwnerUsage is what one user stores.
 type OwnerUsage struct {
 	metadata.Usage
@@ -134,11 +139,11 @@ func (s *Service) StartUsagePolling() (stop func()) {
 	return func() { cancel(); polling.Wait() }
 }
 
-// EstimateUsedBytes returns an owner's bytes without a call, and when the counters were last read.
+// EstimateUsedBytes returns the bytes that an owner certainly stored when the counters were last read, and that time.
 func (s *Service) EstimateUsedBytes(ownerID uint64) (usedBytes int64, readAt time.Time) {
 	s.usage.mutex.Lock()
 	defer s.usage.mutex.Unlock()
-	return s.usage.getUsedBytes(ownerID), s.usage.readAt
+	return s.usage.getCertainBytes(ownerID), s.usage.readAt
 }
 
 // EstimateIntermediateBytes returns the hidden objects of a user's jobs at the last read of the counters.
@@ -174,7 +179,7 @@ func (s *Service) reserveQuota(ctx context.Context, ownerID uint64, size int64, 
 		}
 		t := s.usage
 		t.mutex.Lock()
-		usedBytes, storedBytes := t.getUsedBytes(ownerID), t.storedBytes[ownerID]-t.byOwner[ownerID].UncertainPartBytes-t.byOwner[ownerID].StagedBytes
+		usedBytes, storedBytes := t.getUsedBytes(ownerID), t.getCertainBytes(ownerID)
 		isAdmitted := size <= limit-usedBytes && (isFresh || time.Since(t.readAt) <= maxUsageAge)
 		if isAdmitted {
 			t.reservedBytes[ownerID] += size

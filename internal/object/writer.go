@@ -25,6 +25,8 @@ type WriteOptions struct {
 	SizeHint int64
 	// LocalCopy places one copy on this node.
 	LocalCopy bool
+	// IsTaskOutput makes the write fail with NoSpace before it takes the space that is reserved for clients.
+	IsTaskOutput bool
 	// Destination is set if the record will be renamed.
 	Destination Destination
 	// OmitsMD5 is for a hidden object, whose ETag nobody sees. Its digest has an empty MD5.
@@ -71,6 +73,9 @@ func (s *Service) NewWriter(ctx context.Context, bucket *clusterpb.Bucket, key s
 	w := &Writer{ctx: ctx, copies: s.openCopySet(bucket, key, options.Destination), sizeHint: options.SizeHint, current: allocateBuffer(options.SizeHint)}
 	if w.omitsMD5 = options.OmitsMD5; options.LocalCopy {
 		w.preferred = []rpc.NodeID{s.Member.GetTransport().Self().ID}
+	}
+	if w.copies.isTaskOutput = options.IsTaskOutput; options.IsTaskOutput {
+		w.err = s.Member.CheckTaskSpace()
 	}
 	return w
 }

@@ -24,3 +24,5 @@ Deleted outputs' tasks run again under `--reuse`, as with a quota.
 Closing that needs writes that wait for a deletion, and for a running job's outputs it would have to fail that job.
 
 **Tests.** `TestQuotaBoundsTheIntermediatesOfARunningJob`, `TestFullClusterFailsATaskAsOutOfSpace`, `TestEndedJobsYieldTheirSpaceToObjects`, `TestRunningJobsLeaveSpaceForWrites`; `TestKnownBugIntermediatesWithoutAQuotaFillTheDisks`.
+
+This describes version 3. [Version 4](../job-space.md) replaces it.

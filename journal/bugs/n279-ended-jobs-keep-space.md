@@ -15,3 +15,5 @@ The limit stays, because without it such outputs made writes fail.
 The known bug's job still failed, since nothing makes a task wait for the periodic deletion.
 
 **Tests.** `TestEndedJobsYieldTheirSpaceToObjects`; `TestKnownBugEndedJobKeepsSpaceFromARunningOne`.
+
+This describes version 3. [Version 4](../job-space.md) replaces it.

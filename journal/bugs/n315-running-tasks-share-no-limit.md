@@ -9,3 +9,5 @@
 **Open.** No fix was built. A sum over one job's tasks on a node would still allow 90% with three nodes or jobs. A real bound needs every node to report its outputs in progress to every scheduler.
 
 **Test.** `TestKnownBugEachRunningTaskGetsTheWholeLimit`.
+
+This describes version 3. [Version 4](../job-space.md) replaces it.

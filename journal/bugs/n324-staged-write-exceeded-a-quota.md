@@ -11,3 +11,5 @@
 **Limit.** A task's output is still checked against an estimate that includes the writes in progress.
 
 **Test.** `TestUndecidedWriteCausesNoPermanentRefusal`; `TestKnownBugUndecidedWriteCountsAgainstTaskOutputs`.
+
+This describes version 3. [Version 4](../job-space.md) replaces it.

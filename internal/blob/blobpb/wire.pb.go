@@ -266,8 +266,10 @@ type ChunkRequest struct {
 	Established bool   `protobuf:"varint,4,opt,name=established,proto3" json:"established,omitempty"`
 	Data        []byte `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
 	// Set for a part of a multipart upload, whose size_hint is exact or -1.
-	UploadId      string `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	PartNumber    uint32 `protobuf:"varint,7,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	UploadId   string `protobuf:"bytes,6,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	PartNumber uint32 `protobuf:"varint,7,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	// The store refuses the chunk unless it leaves this much free space.
+	MinFreeBytes  int64 `protobuf:"varint,8,opt,name=min_free_bytes,json=minFreeBytes,proto3" json:"min_free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -347,6 +349,13 @@ func (x *ChunkRequest) GetUploadId() string {
 func (x *ChunkRequest) GetPartNumber() uint32 {
 	if x != nil {
 		return x.PartNumber
+	}
+	return 0
+}
+
+func (x *ChunkRequest) GetMinFreeBytes() int64 {
+	if x != nil {
+		return x.MinFreeBytes
 	}
 	return 0
 }
@@ -1261,7 +1270,7 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\v2\x14.mobula.blob.WriteIDR\x03ids\"<\n" +
 	"\n" +
 	"PutRequest\x12.\n" +
-	"\x06copies\x18\x01 \x03(\v2\x16.mobula.blob.SmallCopyR\x06copies\"\xcd\x01\n" +
+	"\x06copies\x18\x01 \x03(\v2\x16.mobula.blob.SmallCopyR\x06copies\"\xf3\x01\n" +
 	"\fChunkRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x06R\x05lease\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\x12\x1b\n" +
@@ -1270,7 +1279,8 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x04data\x18\x05 \x01(\fR\x04data\x12\x1b\n" +
 	"\tupload_id\x18\x06 \x01(\tR\buploadId\x12\x1f\n" +
 	"\vpart_number\x18\a \x01(\rR\n" +
-	"partNumber\"-\n" +
+	"partNumber\x12$\n" +
+	"\x0emin_free_bytes\x18\b \x01(\x03R\fminFreeBytes\"-\n" +
 	"\rChunkResponse\x12\x1c\n" +
 	"\tcongested\x18\x01 \x01(\bR\tcongested\"\x91\x01\n" +
 	"\rCommitRequest\x12\x14\n" +

@@ -213,6 +213,11 @@ func (m *ChunkRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinFreeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinFreeBytes))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.PartNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartNumber))
 		i--
@@ -1182,6 +1187,9 @@ func (m *ChunkRequest) SizeVT() (n int) {
 	if m.PartNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartNumber))
 	}
+	if m.MinFreeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinFreeBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2059,6 +2067,25 @@ func (m *ChunkRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinFreeBytes", wireType)
+			}
+			m.MinFreeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinFreeBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4561,6 +4588,25 @@ func (m *ChunkRequest) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartNumber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinFreeBytes", wireType)
+			}
+			m.MinFreeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinFreeBytes |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -121,7 +121,8 @@ func (a *Agent) writeLog(t *attempt, id string, log *jobpb.FailureLog) error {
 		return err
 	}
 	bucket, key := jobplan.GetIntermediateBucket(t.job.plan), jobplan.GetLogRoot(t.job.plan)+id
-	writer := a.config.Objects.NewWriter(t.ctx, bucket, key, object.WriteOptions{SizeHint: int64(len(encoded)), LocalCopy: true})
+	options := object.WriteOptions{SizeHint: int64(len(encoded)), LocalCopy: true, IsTaskOutput: true}
+	writer := a.config.Objects.NewWriter(t.ctx, bucket, key, options)
 	defer writer.Close()
 	if _, err = writer.Write(encoded); err == nil {
 		_, err = writer.CommitObject(nil, nil)

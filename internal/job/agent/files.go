@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -113,6 +114,11 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 	})
 	if files = append(files, t.stagedFiles...); isStaged {
 		t.stagedFiles = files
+	}
+	if rpc.GetCode(err) == rpc.NoSpace {
+		// Placement has tried all nodes, so another attempt would only repeat the work.
+		e.observed.RefusedFiles = jobplan.NewFailure(api.OutOfSpace, "a file found no space for %v: %v", storeTimeout, err)
+		return nil
 	}
 	if err != nil {
 		return err

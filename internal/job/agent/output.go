@@ -48,7 +48,8 @@ func (o *taskOutput) Write(data []byte) (int, error) {
 			return len(data), nil
 		}
 		bucket, key := jobplan.GetOutputLocation(o.attempt.job.plan, &o.attempt.task)
-		options := object.WriteOptions{SizeHint: -1, LocalCopy: true, OmitsMD5: cluster.IsIntermediateBucket(bucket.Id)}
+		options := object.WriteOptions{SizeHint: -1, LocalCopy: true, IsTaskOutput: true}
+		options.OmitsMD5 = cluster.IsIntermediateBucket(bucket.Id)
 		o.writer = o.objects.NewWriter(o.attempt.ctx, bucket, key, options)
 		if _, err := o.writer.Write(o.inline); err != nil {
 			return 0, err

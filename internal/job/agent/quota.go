@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
@@ -34,12 +33,9 @@ func (q *outputQuota) update(reported *jobpb.OutputQuota) {
 func (q *outputQuota) check(size int64, isComplete bool) *jobpb.Failure {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch {
-	case q.reported == nil || size <= max(0, q.reported.RemainingBytes-q.chargedBytes):
-	case !q.reported.IsFreeSpace:
-		return jobplan.NewFailure(api.QuotaExceeded, "the output of at least %d bytes exceeds the storage quota: %s", size, q.reported.Description)
-	case size > blobpb.MaxInlineSize:
-		return jobplan.NewFailure(api.OutOfSpace, "the output of at least %d bytes would leave too little space for writes: %s", size, q.reported.Description)
+	if q.reported != nil && size > max(0, q.reported.RemainingBytes-q.chargedBytes) {
+		return jobplan.NewFailure(api.QuotaExceeded,
+			"the output of at least %d bytes exceeds the storage quota: %s", size, q.reported.Description)
 	}
 	if isComplete {
 		q.chargedBytes += size

@@ -440,10 +440,8 @@ type OutputQuota struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	RemainingBytes int64                  `protobuf:"varint,1,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
 	// Changes with each read of the shards' counters.
-	ReadId      int64  `protobuf:"varint,2,opt,name=read_id,json=readId,proto3" json:"read_id,omitempty"`
-	Description string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
-	// Set if the limit derives from the free space and not from a user's quota.
-	IsFreeSpace   bool `protobuf:"varint,4,opt,name=is_free_space,json=isFreeSpace,proto3" json:"is_free_space,omitempty"`
+	ReadId        int64  `protobuf:"varint,2,opt,name=read_id,json=readId,proto3" json:"read_id,omitempty"`
+	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -497,13 +495,6 @@ func (x *OutputQuota) GetDescription() string {
 		return x.Description
 	}
 	return ""
-}
-
-func (x *OutputQuota) GetIsFreeSpace() bool {
-	if x != nil {
-		return x.IsFreeSpace
-	}
-	return false
 }
 
 // Plan is the immutable part of a job.
@@ -4140,12 +4131,11 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"new_suffix\x18\x02 \x01(\tR\tnewSuffix\"@\n" +
 	"\tReadScope\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x16\n" +
-	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"\x95\x01\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"w\n" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescription\x12\"\n" +
-	"\ris_free_space\x18\x04 \x01(\bR\visFreeSpace\"\x80\x0f\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\x80\x0f\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +

@@ -138,7 +138,7 @@ func writeContent(
 	ctx context.Context, objects *object.Service, staged FileLocation, destination object.Destination,
 	file *jobpb.OutputFile, content *io.SectionReader,
 ) (*object.Writer, error) {
-	options := object.WriteOptions{SizeHint: content.Size(), LocalCopy: true, Destination: destination}
+	options := object.WriteOptions{SizeHint: content.Size(), LocalCopy: true, IsTaskOutput: true, Destination: destination}
 	writer := objects.NewWriter(ctx, staged.Bucket, staged.Key, options)
 	_, err := writer.ReadFrom(content)
 	if err == nil {

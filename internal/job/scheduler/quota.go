@@ -195,29 +195,9 @@ func (r *runner) getOutputQuota() *jobpb.OutputQuota {
 	return &jobpb.OutputQuota{RemainingBytes: limit - usedBytes, ReadId: readAt.UnixNano(), Description: object.DescribeStorageQuota(clusterMap, ownerID, usedBytes)}
 }
 
-// getIntermediateQuota returns the room for the job's hidden outputs, or nil if there is no limit.
-func (r *runner) getIntermediateQuota() *jobpb.OutputQuota {
-	ofUser, ofCluster := r.getUserIntermediateQuota(), r.getFreeSpaceQuota()
-	if ofCluster == nil || ofUser != nil && ofUser.RemainingBytes <= max(0, ofCluster.RemainingBytes) {
-		return ofUser
-	}
-	return ofCluster
-}
-
-// getFreeSpaceQuota lets all users' hidden outputs take three quarters of the space that would be free without them.
-// Ended jobs keep at most a quarter of it. It returns nil unless space is low.
-func (r *runner) getFreeSpaceQuota() *jobpb.OutputQuota {
-	space := r.lowSpace.Load()
-	if space == nil || len(r.initial.Plan.Stages) == 1 {
-		return nil
-	}
-	return &jobpb.OutputQuota{RemainingBytes: (3*space.FreeBytes - space.IntermediateBytes) / 4, ReadId: space.ReadAt.UnixNano(), IsFreeSpace: true, Description: fmt.Sprintf(
-		"all jobs have %s of intermediate outputs, and %s are free; `mobula job rm` frees those of an ended job", humanize.IBytes(uint64(space.IntermediateBytes)), humanize.IBytes(uint64(space.FreeBytes)))}
-}
-
-// getUserIntermediateQuota returns the room for the submitter's hidden outputs, or nil if there is no quota.
+// getIntermediateQuota returns the room for the submitter's hidden outputs, or nil if there is no quota.
 // Ended jobs keep at most the quota, so twice the quota leaves running jobs at least as much.
-func (r *runner) getUserIntermediateQuota() *jobpb.OutputQuota {
+func (r *runner) getIntermediateQuota() *jobpb.OutputQuota {
 	const minLimit = 16 << 20
 	quota, isLimited := r.objects.Member.GetMap().GetStorageQuota(r.initial.Plan.OwnerId)
 	if !isLimited {

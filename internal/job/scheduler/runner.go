@@ -17,7 +17,6 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
-	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -43,7 +42,6 @@ type runner struct {
 	objects   *object.Service
 	quotas    *taskQuotas
 	memory    *memoryBudget
-	lowSpace  *atomic.Pointer[service.LowSpace]
 	publisher *publish.Publisher
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
@@ -94,7 +92,7 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 		objects: objects, initial: claim, machine: newMachine(rand.Uint64N(1 << 32)), waiters: map[chan struct{}]int{},
 		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
-	r.memory, r.lowSpace, r.paused = newMemoryBudget(), &atomic.Pointer[service.LowSpace]{}, make(chan struct{})
+	r.memory, r.paused = newMemoryBudget(), make(chan struct{})
 	r.markListed, r.markPaused = sync.OnceFunc(func() { close(r.listed) }), sync.OnceFunc(func() { close(r.paused) })
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.publisher = publish.NewPublisher(objects, claim, r.retryTransient)

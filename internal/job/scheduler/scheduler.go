@@ -17,7 +17,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,7 +37,6 @@ const (
 	scanInterval         = 5 * time.Second
 	scanTimeout          = 10 * time.Second
 	snapshotScanInterval = time.Minute
-	spacePollInterval    = time.Second
 	sweepInterval        = 10 * time.Minute
 	// cleanupDelay lets a waiting client read a job's end first. Its reads would wait for the entries of the cleanup.
 	cleanupDelay = 50 * time.Millisecond
@@ -88,8 +86,6 @@ type Scheduler struct {
 
 	quotas *taskQuotas
 	memory *memoryBudget
-	// lowSpace is nil if space is ample, or its last measurement failed.
-	lowSpace atomic.Pointer[service.LowSpace]
 
 	mutex         sync.Mutex
 	runners       map[string]*runner
@@ -109,7 +105,6 @@ func New(objects *object.Service, logger *slog.Logger) (*Scheduler, error) {
 	job.NotifyQueueMethod.Handle(transport, s.handleNotifyQueue)
 	job.StatusMethod.Handle(transport, s.handleStatus)
 	s.group.Go(s.runScans)
-	s.group.Go(s.pollSpace)
 	s.group.Go(s.runExpiry)
 	return s, nil
 }
@@ -149,7 +144,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 	claim := proto.CloneOf(record)
 	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
 	r := newRunner(s.ctx, s.objects, claim)
-	r.quotas, r.memory, r.lowSpace = s.quotas, s.memory, &s.lowSpace
+	r.quotas, r.memory = s.quotas, s.memory
 	r.abortReason = s.interruptions[id].getAbortReason(id)
 	nodeCount := len(s.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))
 	r.machine.mayPack = s.bursts.recordClaim(time.Now(), nodeCount)
@@ -279,14 +274,6 @@ func (s *Scheduler) runScans() {
 		case <-s.ctx.Done():
 			return
 		}
-	}
-}
-
-func (s *Scheduler) pollSpace() {
-	for s.ctx.Err() == nil {
-		space, _ := service.MeasureLowSpace(s.ctx, s.objects) // No task fails on an old figure.
-		s.lowSpace.Store(space)
-		wait.Pause(s.ctx, spacePollInterval)
 	}
 }
 

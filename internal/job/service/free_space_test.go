@@ -10,18 +10,19 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
-	"github.com/mobula-store/mobula/internal/testenv"
+	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-func startSmallCluster(t *testing.T) *nodetest.Cluster {
+func startClusterWithCapacity(t *testing.T, capacityBytes uint64) *nodetest.Cluster {
 	return nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
-		config.TaskSlots, config.StorageCapacityBytes = 4, 64<<20
+		config.TaskSlots, config.StorageCapacityBytes = 4, capacityBytes
 	}})
 }
 
 func TestEndedJobsYieldTheirSpaceToObjects(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startSmallCluster(t))
+	f := newFixture(t, startClusterWithCapacity(t, 64<<20))
 	other := newFixture(t, f.cluster)
 	f.putNumbers(1)
 	other.putNumbers(1)
@@ -34,36 +35,51 @@ func TestEndedJobsYieldTheirSpaceToObjects(t *testing.T) {
 	require.Equal(t, fmt.Sprintln(24<<20), f.readOutputs(large.ID))
 }
 
-func TestRunningJobsLeaveSpaceForWrites(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startSmallCluster(t))
-	f.putNumbers(1)
-	id := f.submitJob(f.newSpec(mapPhase("head -c 30M /dev/zero"), reducePhase("sleep 1000", 1)))
-	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 })
-	f.putObjects(map[string]string{"object": strings.Repeat("a", 26<<20)})
-	f.waitUntil("a small intermediate output is refused", func() bool {
-		// The reducer fails the job also if the scheduler has not measured the space yet.
-		_, results := f.runToEnd(f.newSpec(mapPhase(storedOutput), reducePhase("false", 1)), api.JobFailed)
-		return results[0].Error != nil && results[0].Error.Code == api.OutOfSpace
-	})
-	require.Equal(t, "000\n", f.runJob(f.newSpec(mapPhase("cat"), reducePhase("cat", 1))), "an inline output needs no space")
-	require.Len(t, f.runJob(f.newSpec(mapPhase("head -c 4M /dev/zero"))), 4<<20)
-	require.True(t, f.hasIntermediates(id))
+func (f *fixture) writeZeros(writer *object.Writer, size int) error {
+	defer writer.Close()
+	_, err := writer.Write(make([]byte, size))
+	if err == nil {
+		_, err = writer.CommitObject(nil, nil)
+	}
+	return err
 }
 
-func TestKnownBugEndedJobKeepsSpaceFromARunningOne(t *testing.T) {
+func TestTaskOutputsLeaveSpaceForWrites(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, startSmallCluster(t))
+	f := newFixture(t, startClusterWithCapacity(t, 64<<20))
+	f.putNumbers(1)
+	east, west := f.cluster.GetNode("east-storage-1").Member, f.cluster.GetNode("west-storage-1").Member
+	f.waitUntil("both stores have reported their space", func() bool {
+		getStatus := f.objects.Member.GetNodeStatus
+		return getStatus(east.GetTransport().Self().ID).GetFreeBytes() > 0 &&
+			getStatus(west.GetTransport().Self().ID).GetFreeBytes() > 0
+	})
+	// Each output starts while there is room for it, so only the stores can bound their sum.
+	var outputs []*object.Writer
+	for index := range 3 {
+		options := object.WriteOptions{SizeHint: -1, IsTaskOutput: true}
+		outputs = append(outputs, f.objects.NewWriter(t.Context(), f.bucket, fmt.Sprint("output", index), options))
+	}
+	require.NoError(t, f.writeZeros(outputs[0], 20<<20))
+	require.NoError(t, f.writeZeros(outputs[1], 20<<20))
+	require.Equal(t, rpc.NoSpace, rpc.GetCode(f.writeZeros(outputs[2], 21<<20)))
+	f.waitUntil("a client stores as much", func() bool {
+		return f.writeZeros(f.objects.NewWriter(t.Context(), f.bucket, "object", object.WriteOptions{}), 21<<20) == nil
+	})
+
+	f.waitUntil("both stores see that they are full", func() bool {
+		return east.CheckTaskSpace() != nil && west.CheckTaskSpace() != nil
+	})
+	_, results := f.runToEnd(f.newSpec(mapPhase(storedOutput), reducePhase("cat", 1)), api.JobFailed)
+	require.Equal(t, api.OutOfSpace, results[0].Error.Code)
+	require.Equal(t, "000\n", f.runJob(f.newSpec(mapPhase("cat"), reducePhase("cat", 1))), "an inline output needs no space")
+}
+
+func TestRunningJobTakesTheSpaceThatAnEndedOneLeaves(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startClusterWithCapacity(t, 64<<20))
 	f.putNumbers(1)
 	f.runToEnd(f.newSpec(mapPhase("head -c 8M /dev/zero"), reducePhase("wc -c", 1)), api.JobSucceeded)
 	f.putObjects(map[string]string{"object": strings.Repeat("a", 26<<20)})
-	// The map keeps writing until the scheduler has measured the space.
-	id := f.submitJob(f.newSpec(mapPhase("head -c 15M /dev/zero; while [ $SECONDS -lt 45 ]; do sleep 0.2; echo; done"), reducePhase("wc -c", 1)))
-	var violation error
-	if f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State != api.JobRunning }).State == api.JobFailed {
-		_, results := f.waitForEnd(id, api.JobFailed)
-		require.Equal(t, api.OutOfSpace, results[0].Error.Code)
-		violation = fmt.Errorf("a job that needs 15 of the 38 MiB that objects leave failed: %s", results[0].Error.Message)
-	}
-	testenv.ExpectBug(t, "N279", violation)
+	require.Equal(t, fmt.Sprintln(24<<20), f.runJob(f.newSpec(mapPhase("head -c 24M /dev/zero"), reducePhase("wc -c", 1))))
 }

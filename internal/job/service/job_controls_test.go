@@ -1,7 +1,6 @@
 package service_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -92,15 +91,7 @@ func TestMaxTasksBoundsTheRunningTasks(t *testing.T) {
 	})
 	f.openGate()
 	f.waitForEnd(id, api.JobSucceeded)
-	runningCount, peakCount := 0, 0
-	for _, line := range slices.Sorted(strings.Lines(f.readOutputs(id))) {
-		var timestamp, change int
-		_, err := fmt.Sscan(line, &timestamp, &change)
-		require.NoError(t, err)
-		runningCount += change
-		peakCount = max(peakCount, runningCount)
-	}
-	require.Equal(t, 2, peakCount)
+	require.Equal(t, 2, f.countPeakTasks(f.readOutputs(id)))
 }
 
 func TestInvalidControlsAreRejected(t *testing.T) {

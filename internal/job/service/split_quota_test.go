@@ -1,8 +1,6 @@
 package service_test
 
 import (
-	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -30,17 +28,11 @@ func TestSplitStaysWithinTheTaskQuota(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	f.putObjects(map[string]string{"in/a": strings.Repeat("1234567\n", 1000)})
 	f.setQuota(&clusterpb.Quota{TaskCount: new(int64(quota))})
-	spec := f.newSpec(mapPhase("date +%s%N+1; sleep 0.3; date +%s%N-1"))
+	spec := f.newSpec(mapPhase(`date "+%s%N +1"; sleep 0.3; date "+%s%N -1"`))
 	spec.SplitBytes, spec.RecordLines = 1<<10, 1
-	events, runningCount := strings.Fields(f.runJob(spec)), 0
-	require.Len(t, events, 16)
-	for _, event := range slices.Sorted(slices.Values(events)) {
-		var timestamp, change int
-		_, err := fmt.Sscanf(event, "%d%d", &timestamp, &change)
-		require.NoError(t, err)
-		runningCount += change
-		require.LessOrEqual(t, runningCount, quota)
-	}
+	events := f.runJob(spec)
+	require.Equal(t, 16, strings.Count(events, "\n"))
+	require.LessOrEqual(t, f.countPeakTasks(events), quota)
 }
 
 func TestCordonedNodeDeclinesPieces(t *testing.T) {
