@@ -19,9 +19,9 @@ import (
 )
 
 const (
-	// streamBufferBytes is the copy buffer of a streamed stdin or stdout, and the capacity of the latter's pipe.
+	// streamBufferBytes is the copy buffer of a streamed stdin or stdout, and streamPipeBytes the capacity of its pipe.
 	streamBufferBytes   = 256 << 10
-	stdinPipeBytes      = 512 << 10
+	streamPipeBytes     = 512 << 10
 	maxDiagnosticsBytes = 4 << 10
 	// pidfdGetMountNamespace is the ioctl PIDFD_GET_MNT_NAMESPACE.
 	pidfdGetMountNamespace = 0xff03
@@ -244,11 +244,15 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 	if reader, isPipe := stdin.(*os.File); isPipe {
 		return h.exchangeWithStdin(request, stdout, reader)
 	}
-	reader, writer, err := NewStdinPipe()
+	reader, writeEnd, err := openStdinPipe()
 	if err != nil {
 		return nil, err
 	}
 	defer reader.Close()
+	writer, err := newPacedPipe(writeEnd)
+	if err != nil {
+		return nil, err
+	}
 	readErrors := make(chan error, 1)
 	counted := &countingWriter{writer: writer}
 	go func() {
@@ -287,14 +291,22 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 
 // NewStdinPipe returns a pipe whose reader, as Task.Stdin, goes to the task itself, which saves a copy. The caller closes both ends.
 func NewStdinPipe() (reader, writer *os.File, err error) {
-	pipe, err := newPipe()
+	reader, writeEnd, err := openStdinPipe()
 	if err != nil {
 		return nil, nil, err
 	}
+	return reader, newPolledFile(writeEnd), nil
+}
+
+func openStdinPipe() (reader *os.File, writeEnd int, err error) {
+	pipe, err := newPipe()
+	if err != nil {
+		return nil, -1, err
+	}
 	// Opening /dev/stdin checks the pipe's mode, and tasks may have another user ID than the node.
 	_ = unix.Fchmod(pipe[0], 0o444)
-	_, _ = unix.FcntlInt(uintptr(pipe[0]), unix.F_SETPIPE_SZ, stdinPipeBytes)
-	return os.NewFile(uintptr(pipe[0]), "stdin"), newPolledFile(pipe[1]), nil
+	_, _ = unix.FcntlInt(uintptr(pipe[0]), unix.F_SETPIPE_SZ, streamPipeBytes)
+	return os.NewFile(uintptr(pipe[0]), "stdin"), pipe[1], nil
 }
 
 func (h *runnerHandle) exchangeWithStdin(request *sandboxpb.Request, stdout io.Writer, stdin *os.File) (*sandboxpb.Failure, error) {
@@ -350,10 +362,12 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 }
 
 // writeOutput writes data, then everything from the pipe in descriptors, if there is one.
-func writeOutput(stdout io.Writer, data []byte, descriptors []int) error {
-	var pipe *os.File
+func writeOutput(stdout io.Writer, data []byte, descriptors []int) (err error) {
+	var pipe *pacedPipe
 	if len(descriptors) > 0 {
-		pipe = newPolledFile(descriptors[0])
+		if pipe, err = newPacedPipe(descriptors[0]); err != nil {
+			return err
+		}
 		defer pipe.Close()
 	}
 	if len(data) > 0 {

@@ -120,7 +120,7 @@ func (e *Execution) readStdout() error {
 
 // transferStdout gives the pipe to the node, which reads it until the runner closes the last write end.
 func (e *Execution) transferStdout() error {
-	_, _ = unix.FcntlInt(uintptr(e.stdoutPipe[0]), unix.F_SETPIPE_SZ, streamBufferBytes)
+	_, _ = unix.FcntlInt(uintptr(e.stdoutPipe[0]), unix.F_SETPIPE_SZ, streamPipeBytes)
 	err := e.replies.send(&sandboxpb.Reply{Stdout: e.stdout}, e.stdoutPipe[0])
 	closeAll(e.stdoutPipe[0])
 	e.stdout, e.stdoutPipe[0] = e.stdout[:0], -1
