@@ -29,13 +29,14 @@ type Engine struct {
 	// decodedInput is the output of gzip for the task's input while hasDecodedInput is set. It exchanges its memory with that of links.
 	decodedInput    []byte
 	hasDecodedInput bool
-	// hasInterpreterGarbage is set from an interpreted task until releaseInterpreterMemory.
+	// hasInterpreterGarbage is set from an interpreted task or a sort until releaseInterpreterMemory.
 	hasInterpreterGarbage bool
 	idleBuffers           []*readerBuffers
 	pipeBuffer            []byte
 	// These are the streams that stand in for a process. summaries is indexed by pipeName.
 	interceptions []*interception
 	summaries     map[string]*summary
+	sortingCount  int
 	// hasLostProcess is set if a persistent process is why the latest RunBash is void.
 	hasLostProcess bool
 	// exits are those of the last pipeline, so far.

@@ -41,6 +41,9 @@ func (g *Engine) Intercept(task *sandbox.Execution, process *trace.Suspension) b
 		return false
 	}
 	name := g.planner.identifyProgram(process.ReadLink("exe"))
+	if name == "sort" {
+		return g.interceptSort(task, process)
+	}
 	return name != "" && (g.interceptDecompressor(task, process, name) || g.interceptSummary(task, process, name))
 }
 

@@ -42,18 +42,12 @@ func (g *Engine) interceptSummary(task *sandbox.Execution, process *trace.Suspen
 	}
 	// grep reads less if its output is /dev/null.
 	s.pipeName = process.ReadLink("fd/0")
-	if !strings.HasPrefix(s.pipeName, "pipe:") || process.DiscardsStdout() {
+	if process.DiscardsStdout() || g.summaries[s.pipeName] != nil || !hasDefaultSettings(process) {
 		return false
 	}
-	if g.summaries[s.pipeName] != nil || !process.HasPlainDescriptor(0, unix.O_RDONLY) || !hasDefaultSettings(process) {
-		return false
-	}
-	output, err := openStdout(process)
-	if err != nil {
-		return false
-	}
-	if s.pipe, err = unix.Open(process.GetDescriptorPath(0), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
-		unix.Close(output)
+	var output int
+	var err error
+	if s.pipe, output, err = openPipeAndStdout(process); err != nil {
 		return false
 	}
 	g.summaries[s.pipeName] = s
@@ -61,11 +55,25 @@ func (g *Engine) interceptSummary(task *sandbox.Execution, process *trace.Suspen
 	return true
 }
 
+// openPipeAndStdout returns descriptors that do not block, if the program's stdin is a pipe without a name.
+func openPipeAndStdout(process *trace.Suspension) (stdin, stdout int, err error) {
+	if !strings.HasPrefix(process.ReadLink("fd/0"), "pipe:") || !process.HasPlainDescriptor(0, unix.O_RDONLY) {
+		return -1, -1, errDeclined
+	}
+	if stdout, err = openStdout(process); err != nil {
+		return -1, -1, err
+	}
+	if stdin, err = unix.Open(process.GetDescriptorPath(0), unix.O_RDONLY|unix.O_NONBLOCK|unix.O_CLOEXEC, 0); err != nil {
+		unix.Close(stdout)
+	}
+	return stdin, stdout, err
+}
+
 // takeChunk does what a write of chunk to the pipe would lead to.
 func (s *summary) takeChunk(chunk []byte) error {
 	s.isEngaged = true
 	for range maxPipeReadCount {
-		if err := s.readPipe(); errors.Is(err, unix.EAGAIN) {
+		if err := s.filterPipe(); errors.Is(err, unix.EAGAIN) {
 			return s.runFilter(chunk)
 		} else if err != nil {
 			return errDeclined
@@ -81,18 +89,25 @@ func (s *summary) runFilter(chunk []byte) error {
 	return nil
 }
 
-// readPipe passes the result of one read to the filter.
-func (s *summary) readPipe() error {
-	if s.pipeBuffer == nil {
-		s.pipeBuffer = make([]byte, pipeReadBytes)
-	}
-	count, err := unix.Read(s.pipe, s.pipeBuffer)
+// filterPipe passes the result of one read to the filter.
+func (s *summary) filterPipe() error {
+	input, err := s.readPipe(s.pipe)
 	if err != nil {
 		return err
-	} else if count == 0 {
-		return io.EOF
 	}
-	return s.runFilter(s.pipeBuffer[:count])
+	return s.runFilter(input)
+}
+
+// readPipe returns the result of one read, which is valid until the next.
+func (g *Engine) readPipe(pipe int) ([]byte, error) {
+	if g.pipeBuffer == nil {
+		g.pipeBuffer = make([]byte, pipeReadBytes)
+	}
+	count, err := unix.Read(pipe, g.pipeBuffer)
+	if count == 0 && err == nil {
+		err = io.EOF
+	}
+	return g.pipeBuffer[:max(count, 0)], err
 }
 
 func (s *summary) Next() ([]byte, error) {
@@ -109,7 +124,7 @@ func (s *summary) Next() ([]byte, error) {
 		}
 		return nil, sandbox.AwaitedInput(s.pipe)
 	}
-	switch err := s.readPipe(); {
+	switch err := s.filterPipe(); {
 	case errors.Is(err, unix.EAGAIN):
 		return nil, sandbox.AwaitedInput(s.pipe)
 	case !errors.Is(err, io.EOF):

@@ -83,7 +83,7 @@ func TestPersistentProcessesEqualNewOnes(t *testing.T) {
 			`grep -H AAAAA "$MOBULA_INPUT_FILE" missing`: "grep",
 			"wc":                                  "wc",
 			"cat | wc":                            "wc",
-			"cut -c3,1 | sort -k1 | uniq -c":      "sort",
+			"cut -c3,1 | sort -k1b | uniq -c":     "sort",
 			"tr A a | sed -n 's/aa/b/p' | md5sum": "sed",
 			"gzip -n | gzip -cd | tail -3":        "gzip",
 			"printenv MOBULA_INPUT MOBULA_INPUT_FILE LC_ALL _ SHLVL": "printenv",

@@ -69,6 +69,9 @@ func (e *Execution) AllowsStreams() bool {
 	return isOrdinaryTask && !e.request.DeclinesStreams && len(e.streams) < maxStreamCount
 }
 
+// ObservesStdin reports whether the processes that read the task's stdin must be known.
+func (e *Execution) ObservesStdin() bool { return e.request.ObservesStdin }
+
 // StartStream makes Wait write the producer's output to a descriptor, which must not block, and close that.
 // process may be nil. It follows PrepareProcesses.
 func (e *Execution) StartStream(producer Producer, output int, process *trace.Suspension) {

@@ -49,6 +49,10 @@ var streamedCommands = []string{
 	`{ printf first; zcat "$MOBULA_INPUT_FILE"; seq 30000; zcat; printf last; } | sha256sum`, "zcat | { sleep 0.02; wc -c; wc -l; }",
 	"set +e; zcat | { sleep 0.02; exec wc -l; } | true; echo ${PIPESTATUS[@]}", "zcat | { read -r; grep -vc A; }", "zcat | sed 1d | wc -l",
 	"if zcat | grep -c A >/dev/null; then echo found; fi",
+
+	"zcat | sort", "zcat -f | sort -ru | cksum", "zcat | sort -tG -k2,2 -k1,1r >sorted; cksum sorted", "cat | sort -n | cksum",
+	"set +e; zcat | sort | head -1; echo ${PIPESTATUS[@]}", "set +e; trap '' PIPE; zcat | sort | sed 1q; echo ${PIPESTATUS[@]}",
+	"zcat | cut -c1-9 | sort | uniq -c | sort -k1,1nr -s | sort -k2 - | cksum", "zcat | { sort >/dev/null; wc -c; }",
 }
 
 func (f *fixture) newStreamSandbox(spec Spec) testSandbox {
@@ -188,6 +192,23 @@ func TestSuspendedDecompressorKeepsItsSignalsAndItsPipe(t *testing.T) {
 	} {
 		s.requireTaskOutput(f.newDiskTask("bash -c '"+command+"'", input), expected)
 	}
+}
+
+func TestStreamSortsMoreThanItsMemory(t *testing.T) {
+	t.Parallel()
+	if runtime.GOARCH != "amd64" {
+		t.Skip("only amd64 suspends a process")
+	}
+	f := newFixture(t, Config{})
+	s, text := f.newStreamSandbox(Spec{}), generateReads(1, filter.SortRunBytes/61)
+	const probe = `{ head -c 1; grep -l libc /proc/$(pgrep -x sort)/maps; ls /tmp | wc -l; cat; } | cksum; ls /tmp`
+	expected, _ := s.runTask(Task{Command: "sort -S 100M | { head -c 1; echo 1; cat; } | cksum", Stdin: bytes.NewReader(text)})
+	s.requireTaskOutput(Task{Command: "sort | " + probe, Stdin: bytes.NewReader(text)}, expected)
+	const killed = `bash -c 'exec 3> >(exec sort); seq 99999 >&3; kill $!; wait $!; echo $?'`
+	s.requireTaskOutput(f.newDiskTask(killed, text), "143\n")
+	_, failure := f.newSandbox(Spec{Limits: Limits{DiskBytes: 1 << 20}}).runTask(f.newDiskTask("yes | sort", text))
+	require.NotNil(t, failure)
+	require.Equal(t, api.DiskLimitExceeded, failure.Code)
 }
 
 // generateBomb returns a gzip file of 20 GB of newlines.

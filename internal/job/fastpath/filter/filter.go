@@ -69,7 +69,7 @@ var programs = map[string]program{
 	"md5sum":    {coreutilsMarker, "", "", compileMD5, anyBytes, nil},
 	"pigz":      {"pigz 2.", "cdq", "p", nil, wholeInput, decompressorOptions},
 	"sha256sum": {coreutilsMarker, "", "", compileSHA256, anyBytes, nil},
-	"sort":      {coreutilsMarker, "nru", "", compileSort, wholeInput, nil},
+	"sort":      {coreutilsMarker, "nrsu", "kt", compileSort, wholeInput, nil},
 	"tail":      {coreutilsMarker, "", "n", compileTail, anyBytes, nil},
 	"tr":        {coreutilsMarker, "cd", "", compileTr, anyBytes, nil},
 	"uniq":      {coreutilsMarker, "cdu", "", compileUniq, wholeInput, nil},
@@ -116,6 +116,9 @@ func compileCall(name string, arguments []string) (Filter, inputUnit) {
 	return func(call *Call) bool { return run(call) && len(call.Output) <= MaxOutputBytes }, found.unit
 }
 
+// valueSeparator joins the values of sort's -k, the one option that may repeat.
+const valueSeparator = "\x00"
+
 // optionValues maps an option's letter to its value.
 type optionValues map[byte]string
 
@@ -143,7 +146,7 @@ func (p program) parseOptions(arguments []string) (options optionValues, operand
 			letter, value := letters[0], ""
 			letters = letters[1:]
 			switch takesValue := strings.IndexByte(p.valued, letter) >= 0; {
-			case takesValue && options.has(letter), !takesValue && strings.IndexByte(p.flags, letter) < 0:
+			case takesValue && options.has(letter) && letter != 'k', !takesValue && strings.IndexByte(p.flags, letter) < 0:
 				return nil, nil
 			case !takesValue:
 			case letters != "":
@@ -153,6 +156,9 @@ func (p program) parseOptions(arguments []string) (options optionValues, operand
 				value = arguments[index]
 			default:
 				return nil, nil
+			}
+			if letter == 'k' && options.has(letter) {
+				value = options[letter] + valueSeparator + value
 			}
 			options[letter] = value
 		}

@@ -5,12 +5,8 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 )
-
-// maxSortedLineCount bounds the memory of a sort.
-const maxSortedLineCount = 32 << 10
 
 // skipLines returns the input that follows the first count lines of all runs.
 func (c *Call) skipLines(count int) []byte {
@@ -162,66 +158,4 @@ func compileUniq(options optionValues, operands []string) Filter {
 		}
 		return true
 	}
-}
-
-// sortedLine is a line and a number that orders it before its text does.
-type sortedLine struct {
-	key        uint64
-	start, end int32
-}
-
-func compileSort(options optionValues, operands []string) Filter {
-	isNumeric, isReversed, isUnique := options.has('n'), options.has('r'), options.has('u')
-	if len(operands) > 0 || isNumeric && isUnique {
-		return nil
-	}
-	return func(call *Call) bool {
-		input := call.Input
-		lineCount := bytes.Count(input, []byte{'\n'}) + 1
-		if lineCount > maxSortedLineCount {
-			return false
-		}
-		lines := make([]sortedLine, 0, lineCount)
-		for start := 0; start < len(input); {
-			line, _ := cutLine(input[start:])
-			key, ok := getSortKey(line, isNumeric)
-			if !ok {
-				return false
-			}
-			lines, start = append(lines, sortedLine{key, int32(start), int32(start + len(line))}), start+len(line)+1
-		}
-		compareLines := func(first, second sortedLine) int {
-			if first.key != second.key {
-				return cmp.Compare(first.key, second.key)
-			}
-			return bytes.Compare(input[first.start:first.end], input[second.start:second.end])
-		}
-		if slices.SortFunc(lines, compareLines); isUnique {
-			lines = slices.CompactFunc(lines, func(first, second sortedLine) bool { return compareLines(first, second) == 0 })
-		}
-		if isReversed {
-			slices.Reverse(lines)
-		}
-		for _, line := range lines {
-			call.appendLine(input[line.start:line.end])
-		}
-		return true
-	}
-}
-
-// getSortKey returns the line's first eight bytes. With isNumeric it accepts only a line whose first word is an unsigned integer.
-func getSortKey(line []byte, isNumeric bool) (key uint64, ok bool) {
-	if !isNumeric {
-		for index, value := range line[:min(len(line), 8)] {
-			key |= uint64(value) << (56 - 8*index)
-		}
-		return key, true
-	}
-	const maxDigitCount = 18
-	line = bytes.TrimLeft(line, " \t")
-	digitCount := 0
-	for ; digitCount < len(line) && isDigit(line[digitCount]); digitCount++ {
-		key = 10*key + uint64(line[digitCount]-'0')
-	}
-	return key, digitCount > 0 && digitCount <= maxDigitCount && (digitCount == len(line) || line[digitCount] == ' ' || line[digitCount] == '\t')
 }

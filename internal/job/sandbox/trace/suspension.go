@@ -79,6 +79,11 @@ func (s *Suspension) HasFatalSignal() bool {
 	return fatal != 0
 }
 
+// HasDefaultAction reports whether the process neither ignores nor blocks signal.
+func (s *Suspension) HasDefaultAction(signal unix.Signal) bool {
+	return !s.thread.isSignalInSet(signal, "SigIgn") && !s.thread.isSignalInSet(signal, "SigBlk")
+}
+
 // ReadLink takes a name in the process's directory of /proc, such as exe, cwd or fd/0.
 func (s *Suspension) ReadLink(name string) string {
 	target, _ := os.Readlink(s.thread.getProcPath(name))
