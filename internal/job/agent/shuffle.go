@@ -36,7 +36,6 @@ type partitioner struct {
 	bufferedSize int
 	runSize      int
 	partialLine  []byte
-	detector     shuffle.TextDetector
 	spill        *spool
 	// runOffsets[run][partition] is the offset in spill at which that partition of that run starts; a last element ends the run.
 	runOffsets [][]int64
@@ -50,7 +49,6 @@ func newPartitioner(partitionCount int, spill *spool) *partitioner {
 }
 
 func (p *partitioner) Write(data []byte) (int, error) {
-	_, _ = p.detector.Write(data)
 	for remainder := data; len(remainder) > 0 && p.err == nil; {
 		end := bytes.IndexByte(remainder, '\n') + 1
 		line := remainder[:cmp.Or(end, len(remainder))]
@@ -101,10 +99,27 @@ func (p *partitioner) addLine(line []byte) error {
 	return nil
 }
 
+// isText reads the output again, which only one without a last newline needs. The order of its lines does not matter.
+func (p *partitioner) isText() (bool, error) {
+	var detector shuffle.TextDetector
+	if p.spillSize > 0 {
+		if _, err := io.Copy(&detector, io.NewSectionReader(p.spill.file, 0, p.spillSize)); err != nil {
+			return false, err
+		}
+	}
+	for _, lines := range p.partitions {
+		_, _ = detector.Write(lines)
+	}
+	_, _ = detector.Write(p.partialLine)
+	return detector.IsText(), nil
+}
+
 // writePartitions terminates the last line of text, writes the partitions to output in order and returns their sizes.
 func (p *partitioner) writePartitions(output io.Writer) ([]int64, error) {
 	if len(p.partialLine) > 0 {
-		if p.detector.IsText() {
+		if isText, err := p.isText(); err != nil {
+			return nil, err
+		} else if isText {
 			p.partialLine = append(p.partialLine, '\n')
 		}
 		if err := p.addLine(p.partialLine); err != nil {
