@@ -50,7 +50,7 @@ func listProcesses() ([]string, error) {
 }
 
 // measureProcesses reads /proc. A process that ends meanwhile counts as zero.
-func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
+func measureProcesses(scratchDevice uint64, readsMappings bool) (usage processUsage, err error) {
 	names, err := listProcesses()
 	if err != nil {
 		return usage, err
@@ -79,7 +79,9 @@ func measureProcesses(scratchDevice uint64) (usage processUsage, err error) {
 			}
 		}
 	}
-	usage.addUnlinkedMappings(openInodes)
+	if readsMappings {
+		usage.addUnlinkedMappings(openInodes)
+	}
 	return usage, nil
 }
 

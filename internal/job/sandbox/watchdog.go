@@ -20,6 +20,10 @@ const (
 	minCheckInterval = 25 * time.Millisecond
 	maxCheckInterval = 100 * time.Millisecond
 	checkCostFactor  = 10
+	// Reading /proc/PID/maps is most of a check of a program with many libraries. It is repeated after
+	// mappingScanInterval while the task may write minSpaceForRareScans, which takes longer.
+	mappingScanInterval  = time.Second
+	minSpaceForRareScans = 4 << 30
 
 	// cpuBurst is the CPU time that a task may use beyond its rate before it is stopped, without cgroups.
 	cpuBurst = 50 * time.Millisecond
@@ -43,6 +47,7 @@ type watchdog struct {
 
 	peakMemoryBytes int64
 	transit         transitMeter
+	nextMappingScan time.Time
 }
 
 func newWatchdog(r *Runner) watchdog {
@@ -92,9 +97,15 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 	if isOutOfMemory, err := w.runner.hasNewOOMKills(); isOutOfMemory || err != nil {
 		return newMemoryFailure(setup.MemoryLimitBytes), err
 	}
-	usage, err := measureProcesses(workspace.device)
+	// Only a task that may be near a limit of the disk is worth the cost at each check.
+	hasLittleSpace := min(setup.DiskLimitBytes, workspace.getFreeBytes()-setup.ReserveBytes) < minSpaceForRareScans
+	readsMappings := hasLittleSpace || !time.Now().Before(w.nextMappingScan)
+	usage, err := measureProcesses(workspace.device, readsMappings)
 	if err != nil {
 		return nil, err
+	}
+	if readsMappings && !usage.hasUnlinkedMapping {
+		w.nextMappingScan = time.Now().Add(mappingScanInterval)
 	}
 	// Resident sizes count shared libraries and mapped inputs, so they only bound the sum.
 	if len(usage.directories) > 1 && usage.residentBytes > w.peakMemoryBytes {

@@ -30,6 +30,21 @@ type taskLine struct {
 }
 
 func (l *taskLine) encode() ([]byte, error) {
+	// The worker has evicted package json from the processor's caches, so that costs several times its usual time.
+	if l.Input != nil && l.InputFile != nil && len(l.Variables) == 0 {
+		if !strings.ContainsFunc(*l.Input+*l.InputFile, needsJSONEscape) {
+			return []byte(`{"id":"` + l.ID + `","input":"` + *l.Input + `","input_file":"` + *l.InputFile +
+				`","output_file":"` + l.OutputFile + `","output_directory":"` + l.OutputDirectory + "\",\"variables\":{}}\n"), nil
+		}
+	}
+	return l.encodeAnyLine()
+}
+
+func needsJSONEscape(character rune) bool {
+	return character < ' ' || character > '~' || strings.ContainsRune(`"\`, character)
+}
+
+func (l *taskLine) encodeAnyLine() ([]byte, error) {
 	var line bytes.Buffer
 	encoder := json.NewEncoder(&line)
 	encoder.SetEscapeHTML(false)
@@ -46,6 +61,10 @@ func newProtocolFailure(format string, arguments ...any) *sandboxpb.Failure {
 // parseAnswer takes all that the worker has printed during the task with id. It returns the failure that the worker has
 // reported, or the one of a first line that is no answer.
 func parseAnswer(printed []byte, id string) (reported, violation *sandboxpb.Failure) {
+	// These are the two forms in which libraries print a success.
+	if string(printed) == `{"id": "`+id+`", "status": 0}`+"\n" || string(printed) == `{"id":"`+id+`","status":0}`+"\n" {
+		return nil, nil
+	}
 	var answer struct {
 		// An ID consists of digits, so it may come back as a string or as a number.
 		ID      json.Number     `json:"id"`
