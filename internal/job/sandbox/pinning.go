@@ -31,40 +31,15 @@ func (r *Runner) setOwnAffinity(cores *unix.CPUSet) {
 
 // pinToCurrentCore leaves the choice to the kernel, which has woken the runner for its request on an idle core if any.
 func (r *Runner) pinToCurrentCore() {
-	if !r.pinning.isPinned && r.pinning.allowedCores.Count() > 0 {
-		r.setOwnAffinity(getCurrentCore())
-		r.pinning.isPinned = true
+	if r.pinning.isPinned || r.pinning.allowedCores.Count() == 0 {
+		return
 	}
-}
-
-func getCurrentCore() *unix.CPUSet {
 	var core uint32
 	_, _, _ = unix.RawSyscall(unix.SYS_GETCPU, uintptr(unsafe.Pointer(&core)), 0, 0)
 	var cores unix.CPUSet
 	cores.Set(int(core))
-	return &cores
-}
-
-// pinWorker keeps the runner and a worker of one thread, which take turns, on one core until unpinWorker.
-func (e *Execution) pinWorker() {
-	if e.pinning.isPinned || e.tracer.CountThreads() != 1 {
-		return
-	}
-	if e.pinToCurrentCore(); e.pinning.isPinned {
-		for threadID := range e.tracer.ListThreads() {
-			setAffinity(threadID, getCurrentCore())
-		}
-	}
-}
-
-// unpinWorker also covers a thread or a process that the worker has just created.
-func (e *Execution) unpinWorker() {
-	if e.pinning.isPinned {
-		e.unpinRunner()
-		for threadID := range e.tracer.ListThreads() {
-			e.unpinThread(threadID)
-		}
-	}
+	r.setOwnAffinity(&cores)
+	r.pinning.isPinned = true
 }
 
 func (r *Runner) unpinRunner() {

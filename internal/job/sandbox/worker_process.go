@@ -78,14 +78,12 @@ func (w *workerProcess) serve() error {
 			isAlive, err = w.waitForRequest()
 		}
 	}
-	e.unpinWorker()
 	signalAll(unix.SIGKILL)
 	return err
 }
 
 // waitForRequest keeps the limits on an idle worker.
 func (w *workerProcess) waitForRequest() (isAlive bool, err error) {
-	w.execution.unpinWorker()
 	for {
 		w.execution.watchdog.start = time.Now()
 		isReadable, err := w.waitForEvent(requestSocket)
@@ -137,12 +135,9 @@ func (w *workerProcess) waitForEvent(awaited int) (isReadable bool, err error) {
 	}
 	if err == nil && (descriptors[2].Revents != 0 || e.hasUnreadEvents) {
 		w.hasProcessEvents, w.processNames = true, nil
-		if _, err = e.collectStatuses(); e.tracer.CountThreads() > 1 {
-			e.unpinWorker()
-		}
+		_, err = e.collectStatuses()
 	}
 	if err == nil && !time.Now().Before(e.watchdog.nextCheck) {
-		e.unpinWorker()
 		err = errors.Join(e.enforceLimits(), w.checkProgress())
 	}
 	return descriptors[0].Revents != 0, err
@@ -201,9 +196,6 @@ func (w *workerProcess) acceptTask() (isAlive bool, err error) {
 	}
 	if len(task.observedPaths) > 0 && w.server.batch != nil {
 		return true, w.server.abandonTask(task)
-	}
-	if w.server.batch != nil {
-		e.pinWorker()
 	}
 	// What the worker has written since its last answer belongs to no task.
 	for e.readStderr() {

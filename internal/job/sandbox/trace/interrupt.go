@@ -27,9 +27,6 @@ func (t *Tracer) SetPaused(isPaused bool) {
 // ListThreads returns the IDs of all traced threads.
 func (t *Tracer) ListThreads() iter.Seq[int] { return maps.Keys(t.threads) }
 
-// CountThreads returns the length of ListThreads.
-func (t *Tracer) CountThreads() int { return len(t.threads) }
-
 func (t *thread) interrupt() {
 	t.isInterrupted = true
 	_ = t.sendRequest(unix.PTRACE_INTERRUPT, 0)
