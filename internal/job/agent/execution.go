@@ -397,6 +397,7 @@ func (e *execution) runCommand(key sandboxKey, task sandbox.Task) (*api.TaskErro
 		task.Shell = j.shell.markStarted()
 	}
 	e.observed.Timeout = key.limits.Timeout
+	e.attempt.commandStart.Store(new(time.Now()))
 	failure, err := j.commands.runTask(e, box, task)
 	if err != nil {
 		box.Close()

@@ -1,6 +1,10 @@
 package agent
 
-import "time"
+import (
+	"fmt"
+	"os"
+	"time"
+)
 
 // Short tasks are bound by the CPU cost of their launch. Running more than two of them for each core only adds sandboxes,
 // context switches and lock contention, and a node that shares its machine has fewer cores than it offers. So a job has
@@ -8,6 +12,8 @@ import "time"
 
 const (
 	launchSlotTimeout = 100 * time.Millisecond
+	// On a shared machine that timeout restarts for up to maxLaunchSlotDuration: see extendLaunchSlot.
+	maxLaunchSlotDuration = time.Second
 	// A job whose tasks have all been long for shortTaskMemory is not paced.
 	shortTaskMemory = time.Second
 	// On a node with more jobs than launch slots, up to maxSerialCount tasks that take less than maxSerialDuration
@@ -40,11 +46,36 @@ func (j *jobState) waitsForOwnSandbox() bool {
 func (a *Agent) acquireLaunchSlot(t *attempt) {
 	t.job.launchSlotCount++
 	t.launchSlotTimer = time.AfterFunc(launchSlotTimeout, func() {
+		isShared := a.config.NodesPerMachine > 1 && a.config.Sandboxes != nil
+		isBusy := isShared && 1000*countRunnableThreads() > a.config.Resources.Millicores
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		t.releaseLaunchSlot()
-		a.startAttempts()
+		if !isShared || !t.extendLaunchSlot(isBusy) {
+			t.releaseLaunchSlot()
+			a.startAttempts()
+		}
 	})
+}
+
+// extendLaunchSlot reports whether the attempt keeps its slot, because it may only have waited: for its input, its
+// sandbox or a core. More tasks would then cost sandboxes, and make the largest end last. The caller holds the mutex.
+func (t *attempt) extendLaunchSlot(isMachineBusy bool) bool {
+	commandStart := t.commandStart.Load()
+	isLong := !isMachineBusy && commandStart != nil && time.Since(*commandStart) >= launchSlotTimeout/2
+	if isLong || t.launchSlotTimer == nil || time.Since(t.startedAt) >= maxLaunchSlotDuration {
+		return false
+	}
+	t.job.lastShortTaskEnd = time.Now()
+	t.launchSlotTimer.Reset(launchSlotTimeout)
+	return true
+}
+
+// countRunnableThreads covers the whole machine, and returns 0 after an error.
+func countRunnableThreads() (count uint64) {
+	text, _ := os.ReadFile("/proc/loadavg")
+	var average float64
+	_, _ = fmt.Sscanf(string(text), "%f %f %f %d/", &average, &average, &average, &count)
+	return count
 }
 
 func (t *attempt) releaseLaunchSlot() {

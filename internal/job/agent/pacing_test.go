@@ -35,3 +35,21 @@ func TestSmallJobKeepsOneSandboxOnACrowdedNode(t *testing.T) {
 		require.Same(t, j, a.allocator.chooseJob(jobs), "the running task is long")
 	})
 }
+
+func TestLaunchSlotLastsWhileTheTaskMayOnlyHaveWaited(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := &jobState{}
+		running := &attempt{job: j, startedAt: time.Now(), launchSlotTimer: time.NewTimer(launchSlotTimeout)}
+		time.Sleep(launchSlotTimeout)
+		require.True(t, running.extendLaunchSlot(false), "its command has not started")
+		running.commandStart.Store(new(time.Now()))
+		time.Sleep(launchSlotTimeout)
+		require.False(t, running.extendLaunchSlot(false))
+		require.True(t, running.extendLaunchSlot(true))
+		j.recordDuration(2 * launchSlotTimeout)
+		require.True(t, j.isPaced())
+		time.Sleep(maxLaunchSlotDuration)
+		require.False(t, running.extendLaunchSlot(true))
+	})
+	require.Positive(t, countRunnableThreads())
+}
