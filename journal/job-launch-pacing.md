@@ -43,3 +43,8 @@ backlog, queues hold 250 ms instead of 100, and storage nodes stay connected to 
 before the row was encoded. A test met that after the commit delay grew. Separately, the retry test had once seen two failed inputs
 instead of one. It failed an input by a 2 s time limit, which a starved task can also reach. That is the likely cause, but two runs
 beside busy loops on one core did not reproduce it. The test now uses a disk limit.
+
+## Tasks that only wait
+
+The limit of 100 ms was bistable after all, for tasks of 30 ms on six nodes that share 32 cores: the first 66 take longer than that, which admits 66 more. So on a shared machine a slot lasts for up to 1 s while the task's command has not started, or while the machine has more runnable threads than cores.
+Tasks that sleep on an idle machine fill the node as before. On a busy one, tasks that sleep for less than a second now run only two to a core. The figures are in [streams](streams.md#where-a-scans-time-goes).

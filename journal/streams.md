@@ -97,3 +97,13 @@ Larger inputs are still read by all their tasks at once.
 
 - A stream reads only files. A reducer's stdin, and an input that is piped because it is large, uncached and may be read only in part, go to the real gzip and to the node's check.
 - A decompressor's failure on a pipe still counts as damage (N470). Accepting it would pass `tar xO | zcat | wc -l` in a script, for a damaged member that no other check sees.
+
+## Where a scan's time goes
+
+Profiles of the whole quiet machine, for 320 inputs beside 1,500 writes a second, which take 8 of the 32 cores.
+
+- **grep.** Decoding and searching are 8 CPU seconds, or 0.4 s of the free cores. Verification is 0.7. The cached job took 1.45 and 1.56 s, because six nodes each admitted 32 tasks: those looked long while they waited for a core, and 192 sandboxes were built for 320 tasks.
+  With [launch slots that last](job-launch-pacing.md#tasks-that-only-wait) it took 0.99 and 1.06 s.
+- **The first scan** reads 1.7 GB from the disk, since the store writes past the page cache. That alone is 1.4 s at the rate that was reached, and four times the rate of `xargs` would need 3 GB/s.
+- **awk.** gawk takes 46 CPU seconds and the runners 18, so the 22 cores that remain need 2.9 s. `xargs` has all 32 for its 100. Without writes the job took 2.5 s against 3.2. The idle cgroup, which was the suspect, is not the cause.
+  1.5 times the rate of `xargs` would allow 46 CPU seconds in all.

@@ -59,3 +59,18 @@ Three runs beside the write load and with `--xargs 32` hit a limit of 80 s and g
 
 10,000 inputs on three cores at a load average of 160, after that change: 510 to 563 tasks a second, `xargs -P3` with a process for each file 7.1, and three processes that loop 3,240. That is 72 to 80 times the first and a sixth of the second, and decides nothing: tasks have idle priority, the baselines do not, and the cluster's 20 processes shared the cores.
 The runner took 688 to 865 µs a task there, and 829 to 1,912 µs before the change, in runs that were not alternated and had other inputs and the host's Python.
+
+## Beside the writes
+
+A profile of the whole quiet machine, 200,000 inputs in 11.4 and 12.2 s. The write load takes 8 of the 32 cores, and 2 stay idle. Of the job's 250 CPU seconds the workers have 150 to 160, the runners 73 and the storage nodes about 22, of which 9 verify the image.
+The looping processes need 102, and have all cores. A third of their rate allows the job 212.
+
+| Change | 100,000 inputs, two runs each on one cluster |
+| --- | --- |
+| No JSON codec for a usual line and answer; `/proc/PID/maps` once a second | 6.3 and 6.6 s. The runners take 333 µs a task, and took 373 in the profile above |
+| The same, with the worker and its runner pinned to one core for each batch | 7.1 and 8.0 s, and a third more idle time. Removed by the commit "Remove the pinning of workers" |
+| The same, with half as many workers | 6.3 and 6.9 s: 7% less CPU time, and as much more idle |
+
+The maps were not read for each task, as I had assumed, but at each check of the limits. They cost 0.9 ms with numpy's libraries.
+The second decoding is a ninth of the runner. It cannot be dropped, since a worker may stop before the damage or ignore it, and it takes a third of the time of Python's own.
+The rest is about 25 calls that create and remove a task's four inodes, each with cold caches. Reusing the input's inode behind a write lease would save about 2% of the job (estimated), and end the rule that no two tasks share one. It was not built.
