@@ -58,8 +58,8 @@ type attempt struct {
 	// launchSlotTimer is set while the attempt holds a launch slot.
 	launchSlotTimer *time.Timer
 	// commandStart is nil until a command has its input and its sandbox.
-	commandStart atomic.Pointer[time.Time]
-	hasWorkerSlot   bool
+	commandStart  atomic.Pointer[time.Time]
+	hasWorkerSlot bool
 	// setupDuration is the wait for a sandbox, which says nothing of the job's later tasks. After a batch it is negative: the attempt's share of that.
 	setupDuration time.Duration
 
