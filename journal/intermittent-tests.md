@@ -150,3 +150,8 @@ Both ran on that day, which makes them the probable cause. One client's jobs now
 | `TestAsOrdinaryUser` | It ignored `-parallel`, and so ran one test for each core | It passes on `-parallel` and `-timeout` |
 | The Python client's test of a retry | By reading: one input had to end within the 2 s that the other exceeded | A disk limit fails that input |
 | `TestClientsOverHTTP` and its TLS form | A deadlock on four cores with `-parallel 3`: their parallel subtests waited for a slot, and every slot had a test that waited for room for its cluster | The subtests run in goroutines, all at once |
+
+## An audit that trimmed a staged file
+
+`TestReservations` once found a file lost that it had just staged with two copies in each site. The cause was found by reading, and not reproduced: the test's change of the bucket starts an audit,
+which counted the staged file's copies by the hidden bucket that holds it, and removed two as surplus. Its task would have run again. A staged file now keeps as many as it has in each site. The test is unchanged.

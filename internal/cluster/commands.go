@@ -18,7 +18,7 @@ const (
 	MaxUserCount          = 100_000
 	MaxAccessKeysPerUser  = 16
 	maxBucketNameLength   = 255
-	maxCopiesPerSite      = 2
+	MaxCopiesPerSite      = 2
 	firstBucketGeneration = 1
 )
 
@@ -257,8 +257,8 @@ func cancelBucketDeletion(m *Map, request *clusterpb.BucketGeneration) ([]*clust
 }
 
 func setCopiesPerSite(m *Map, id uint64, count uint32) ([]*clusterpb.Row, error) {
-	if count < 1 || count > maxCopiesPerSite {
-		return nil, rpc.Errorf(rpc.Invalid, "copies per site is %d, expected 1 to %d", count, maxCopiesPerSite)
+	if count < 1 || count > MaxCopiesPerSite {
+		return nil, rpc.Errorf(rpc.Invalid, "copies per site is %d, expected 1 to %d", count, MaxCopiesPerSite)
 	}
 	return updateBucket(m, id, func(bucket *clusterpb.Bucket) { bucket.CopiesPerSite = count })
 }

@@ -25,7 +25,7 @@ func (m *Map) countBucketCopies(bucketID uint64) int {
 // CountCopiesPerSite returns the copies that a new blob of the bucket needs in each data site.
 func (m *Map) CountCopiesPerSite(bucketID uint64) int {
 	if m.HasLoneSite() {
-		return maxCopiesPerSite
+		return MaxCopiesPerSite
 	}
 	return m.countBucketCopies(bucketID)
 }
@@ -43,10 +43,10 @@ func (m *Map) CountCopiesOfBlob(bucketID uint64, holders []rpc.NodeID) int {
 		}
 		hasRetainedCopy = hasRetainedCopy || m.RetainsCopies(id)
 	}
-	if hasRetainedCopy && localCount < maxCopiesPerSite {
+	if hasRetainedCopy && localCount < MaxCopiesPerSite {
 		return m.countBucketCopies(bucketID)
 	}
-	return maxCopiesPerSite
+	return MaxCopiesPerSite
 }
 
 // IsExtraCopy reports whether the next copy of a blob, which has keptCount in the data sites, exceeds what its

@@ -31,3 +31,6 @@ func RaiseSavedMarks(directory string, addition uint64) error {
 
 // FormatPolicy returns the text whose change starts an audit.
 func FormatPolicy(clusterMap *cluster.Map) string { return formatPolicy(clusterMap, topology{}) }
+
+// CountRequiredCopies returns the copies that the audit leaves in each data site.
+var CountRequiredCopies = countRequiredCopies

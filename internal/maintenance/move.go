@@ -20,7 +20,13 @@ var errNoSpaceForExtraCopy = rpc.Errorf(rpc.NoSpace, "the storage nodes are at l
 	cluster.ExtraCopyFillPercent)
 
 func countRequiredCopies(clusterMap *cluster.Map, record *metadatapb.BlobRecord) int {
-	return clusterMap.CountCopiesOfBlob(record.BucketId, listNodes(record.Blob.GetCopies()))
+	copies := record.Blob.GetCopies()
+	count := clusterMap.CountCopiesOfBlob(record.BucketId, listNodes(copies))
+	if cluster.IsStagedFile(record.BucketId, record.Key) && !clusterMap.HasLoneSite() {
+		// It has the copies of the bucket that it will be published in. With fewer, its task would run again.
+		return max(count, min(len(copies)/len(clusterMap.GetDataSites()), cluster.MaxCopiesPerSite))
+	}
+	return count
 }
 
 // convergeBlob executes steps until the blob has its placement. A blob that changes meanwhile is left to the next scan.
