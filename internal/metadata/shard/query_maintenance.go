@@ -1,7 +1,11 @@
 package shard
 
 import (
+	"bytes"
+	"slices"
 	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -20,6 +24,43 @@ func (q *queryRun) scanCopies(node uint32) {
 	})
 }
 
+// areNeighbours reports whether few keys can lie between two ascending copies, so that a step is cheaper than a seek.
+func areNeighbours(first, second *blobpb.Copy) bool {
+	const maxSequenceDistance = 1 << 12
+	isSameRange := first != nil && first.Node == second.Node && first.Id.GetWriter() == second.Id.GetWriter()
+	return isSameRange && second.Id.GetSequence()-first.Id.GetSequence() <= maxSequenceDistance
+}
+
+// findLinkedCopies looks for copies in one pass over the copy index. A node's new copies are neighbours there, so
+// that costs a fraction of a lookup for each.
+func (q *queryRun) findLinkedCopies(copies []*blobpb.Copy) (isLinked []bool) {
+	keys, order := make([][]byte, len(copies)), make([]int, len(copies))
+	for index, blobCopy := range copies {
+		keys[index], order[index] = makeCopyKey(tableCopy, blobCopy), index
+	}
+	slices.SortFunc(order, func(first, second int) int { return bytes.Compare(keys[first], keys[second]) })
+	isLinked = make([]bool, len(copies))
+	q.withIterator([]byte{tableCopy}, []byte{tableCopy + 1}, func(iterator *pebble.Iterator) {
+		var limit []byte
+		// previous is the copy at which the iterator is, or nil.
+		var previous *blobpb.Copy
+		for _, index := range order {
+			// The limit keeps the iterator from passing a long run of tombstones.
+			limit = append(append(limit[:0], keys[index]...), 0)
+			isAtKey := func(state pebble.IterValidityState) bool {
+				q.recordError(iterator.Error())
+				return state == pebble.IterValid && bytes.Equal(iterator.Key(), keys[index])
+			}
+			isLinked[index] = areNeighbours(previous, copies[index]) && isAtKey(iterator.NextWithLimit(limit)) ||
+				isAtKey(iterator.SeekGEWithLimit(keys[index], limit))
+			if previous = nil; isLinked[index] {
+				previous = copies[index]
+			}
+		}
+	})
+	return isLinked
+}
+
 func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 	type writerState struct {
 		writer  *metadatapb.Writer
@@ -27,7 +68,8 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 	}
 	// Nearly every copy is referenced, and a scan of the pending table passes each deleted version of its rows in the memtable.
 	writers, getPendingCopies := map[uint64]writerState{}, sync.OnceValue(q.collectPendingCopies)
-	for _, blobCopy := range copies {
+	isLinked := q.findLinkedCopies(copies)
+	for index, blobCopy := range copies {
 		id := blobCopy.Id
 		if id == nil || id.Shard != q.query.Shard {
 			q.rejectQuery("copy {%v} does not belong to shard %d", id, q.query.Shard)
@@ -41,7 +83,8 @@ func (q *queryRun) classifyCopies(copies []*blobpb.Copy) {
 		}
 		_, open := findSequence(state.writer, id.Sequence)
 		status := metadatapb.CopyStatus_COPY_STATUS_UNDECIDED
-		if key := makeCopyKey(tableCopy, blobCopy); q.hasRow(key) {
+		// An absence permits a deletion, so it rests on a lookup of its own.
+		if key := makeCopyKey(tableCopy, blobCopy); isLinked[index] || q.hasRow(key) {
 			status = metadatapb.CopyStatus_COPY_STATUS_REFERENCED
 		} else if (state.expired || !open && id.Sequence < state.writer.GetProgress().GetMark()) &&
 			!getPendingCopies()[string(key)] {
