@@ -146,7 +146,7 @@ func (s *Server) prepareBackup(shardID uint32, batch *pebble.Batch, amendment []
 
 func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 	groupID, machine := cluster.GetShardGroup(shardID), newReplicaMachine(shardID)
-	machine.CancelJob = s.cancelJob
+	machine.CancelJob, machine.ShardCount = s.cancelJob, len(s.replicas)
 	group, err := s.host.StartGroup(consensus.GroupConfig{
 		ID:                 groupID,
 		InitialVoters:      s.member.GetMap().GetInitialVoters(groupID),

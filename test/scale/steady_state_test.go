@@ -81,6 +81,7 @@ func openSteadyReplica(b *testing.B) *steadyReplica {
 		B: b, database: database, machine: shard.NewMachine(0), batch: database.NewIndexedBatch(),
 		random: rand.New(rand.NewPCG(1, 2)), index: 1,
 	}
+	r.machine.ShardCount = 16
 	require.NoError(b, r.machine.Load(database))
 	// The key filter is filled in the first seconds, which is no part of the steady state.
 	r.runSecond()

@@ -88,6 +88,8 @@ type Machine struct {
 	FilterBegun chan struct{}
 	// CancelJob must be set before Apply.
 	CancelJob JobCanceller
+	// ShardCount divides the memory for cached rows. It is read by Load.
+	ShardCount int
 
 	// The command that is being applied.
 	rowReader
@@ -160,7 +162,7 @@ func NewMachine(shard uint32) *Machine {
 // Load rebuilds the in-memory state from reader.
 func (m *Machine) Load(reader pebble.Reader) error {
 	m.rowReader = rowReader{
-		reader: reader, filters: new(keyFilters), objects: newObjectCache(), buffer: newRowBuffer(),
+		reader: reader, filters: new(keyFilters), objects: newObjectCache(m.ShardCount), buffer: newRowBuffer(),
 	}
 	m.cache, m.dirtyRows = map[string]*cachedRow{}, nil
 	m.header = getRow[metadatapb.Header](&m.rowReader, []byte{tableHeader})

@@ -11,9 +11,11 @@ import (
 )
 
 const (
-	// The cache doubles whenever it is full, so a shard that is hardly written needs little memory. Both sizes are
-	// powers of two. The largest holds about 40,000 rows, and is that of the smallest memtable.
-	minObjectCacheSize, maxObjectCacheSize = 16 << 10, 8 << 20
+	// The cache doubles whenever it is full, so a shard that is hardly written needs little memory.
+	// Both sizes are powers of two.
+	minObjectCacheSize, maxObjectCacheSize = 16 << 10, 32 << 20
+	// totalObjectCacheSize bounds the caches of all shards together. It holds about a million rows.
+	totalObjectCacheSize = 256 << 20
 	// objectCacheBytesPerSet leaves most slots free, so that few rows displace another.
 	objectCacheBytesPerSet = 256
 	// maxCachedObjectSize covers a key and a record with the usual attributes.
@@ -28,15 +30,20 @@ const (
 type objectCache struct {
 	seed maphash.Seed
 	// ring holds the entry with position p at p modulo its length, until end has passed p by that length.
-	// No entry wraps around, and end stays below the length until that is maxObjectCacheSize.
-	ring []byte
-	end  uint64
+	// No entry wraps around, and end stays below the length until that is maxSize.
+	ring    []byte
+	maxSize int
+	end     uint64
 	// A slot of sets is zero, or the position of an entry followed by its tag. A set has one slot for a tag at most.
 	sets [][4]uint64
 }
 
-func newObjectCache() *objectCache {
-	c := &objectCache{seed: maphash.MakeSeed(), end: 1}
+// newObjectCache returns the cache of one of shardCount shards. Zero counts as one.
+func newObjectCache(shardCount int) *objectCache {
+	c := &objectCache{seed: maphash.MakeSeed(), end: 1, maxSize: maxObjectCacheSize}
+	for c.maxSize > minObjectCacheSize && c.maxSize*shardCount > totalObjectCacheSize {
+		c.maxSize /= 2
+	}
 	c.growRing(minObjectCacheSize)
 	return c
 }
@@ -100,7 +107,7 @@ func (c *objectCache) storeRow(key, value []byte) {
 		return
 	}
 	offset := c.end & uint64(len(c.ring)-1)
-	if freeSize := uint64(len(c.ring)) - offset; size >= freeSize && len(c.ring) < maxObjectCacheSize {
+	if freeSize := uint64(len(c.ring)) - offset; size >= freeSize && len(c.ring) < c.maxSize {
 		c.growRing(2 * len(c.ring))
 	} else if size > freeSize {
 		c.end, offset = c.end+freeSize, 0

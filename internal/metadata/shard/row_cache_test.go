@@ -10,10 +10,10 @@ import (
 )
 
 func TestObjectCacheReturnsOnlyCurrentRows(t *testing.T) {
-	const keyCount = 20_000
-	cache, random := newObjectCache(), rand.New(rand.NewPCG(1, 2))
+	const keyCount, shardCount, expectedSize = 5000, 100, 2 << 20
+	cache, random := newObjectCache(shardCount), rand.New(rand.NewPCG(1, 2))
 	expected, hitCount := map[string][]byte{}, 0
-	for step := 0; cache.end < 3*maxObjectCacheSize; step++ {
+	for step := 0; cache.end < 3*expectedSize; step++ {
 		key := makeKey(tableObject, testBucketID, fmt.Sprint(random.IntN(keyCount)))
 		if value, isHit := cache.getValue(key); isHit {
 			hitCount++
@@ -28,6 +28,6 @@ func TestObjectCacheReturnsOnlyCurrentRows(t *testing.T) {
 			expected[string(key)] = value
 		}
 	}
-	require.Len(t, cache.ring, maxObjectCacheSize)
+	require.Len(t, cache.ring, expectedSize)
 	require.Greater(t, hitCount, keyCount/10)
 }
