@@ -142,7 +142,10 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 	var first, firstInHeadroom *jobState
 	isCrowded := a.launchLimit > 0 && len(jobs) > a.launchLimit
 	for _, j := range jobs {
-		if len(j.queue) == 0 || a.launchLimit > 0 && j.launchSlotCount >= a.launchLimit && j.isPaced() {
+		if len(j.queue) == 0 || j.isPreparing() {
+			continue
+		}
+		if a.launchLimit > 0 && j.launchSlotCount >= a.launchLimit && j.isPaced() {
 			continue
 		}
 		if a.waitsForWorker(j) || isCrowded && j.waitsForOwnSandbox() {

@@ -194,6 +194,9 @@ func (a *Agent) admitAttempt() *attempt {
 		return nil
 	}
 	j := a.allocator.chooseJob(a.jobs)
+	for j != nil && a.startPreparation(j) {
+		j = a.allocator.chooseJob(a.jobs)
+	}
 	if j == nil {
 		return nil
 	}

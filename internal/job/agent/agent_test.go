@@ -162,7 +162,7 @@ func TestAssetTreeBoundsTheChildrenOfEveryNode(t *testing.T) {
 		require.LessOrEqual(t, childCounts[parent], assetFanout)
 		require.Equal(t, parent, tree.join(node))
 	}
-	require.Equal(t, 6, depths[1000])
+	require.Equal(t, 9, depths[1000])
 }
 
 func TestPacingBoundsOnlyLaunchesOfShortTasks(t *testing.T) {

@@ -23,7 +23,7 @@ import (
 
 const (
 	minDistributedAssetSize = 256 << 10
-	assetFanout             = 3
+	assetFanout             = 2
 	assetChunkSize          = 512 << 10
 	// assetChunkTimeout bounds the wait for one chunk of a parent.
 	assetChunkTimeout = 10 * time.Second

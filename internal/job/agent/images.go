@@ -30,6 +30,8 @@ const (
 	prefetchInterval = time.Second
 	// The pause after a failed prefetch doubles up to maxPrefetchInterval.
 	maxPrefetchInterval = 5 * time.Minute
+	// abandonedFetchTimeout is how long the fetch of an image continues after its job has ended.
+	abandonedFetchTimeout = 5 * time.Minute
 )
 
 // jobTrees has the unpacked image and init files of a job, which stay until the node drops it.
@@ -120,7 +122,7 @@ func (a *Agent) acquireTree(j *jobState, key treeKey, locate archiveLocator) (*i
 	if lease := j.trees.getLease(key); lease != nil {
 		return lease, nil
 	}
-	lease, err := a.images.Acquire(j.ctx, a.newImageSource(key, locate))
+	lease, err := a.acquireLease(j.ctx, a.newImageSource(key, locate))
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +133,30 @@ func (a *Agent) acquireTree(j *jobState, key treeKey, locate archiveLocator) (*i
 	}
 	j.trees.byKey[key] = lease
 	return lease, nil
+}
+
+// acquireLease returns a lease that ends with ctx. The fetch of an image outlasts ctx, because the nodes that have it
+// first may end the job, and each job of a series would otherwise start the others' fetches anew.
+func (a *Agent) acquireLease(ctx context.Context, source image.Source) (*image.Lease, error) {
+	if source.IsTemporary {
+		return a.images.Acquire(ctx, source)
+	}
+	leaseContext, release := context.WithCancel(a.ctx)
+	var lease *image.Lease
+	var err error
+	done := make(chan struct{})
+	a.group.Go(func() {
+		defer close(done)
+		lease, err = a.images.Acquire(leaseContext, source)
+		context.AfterFunc(ctx, release)
+	})
+	select {
+	case <-done:
+		return lease, err
+	case <-ctx.Done():
+		time.AfterFunc(abandonedFetchTimeout, release)
+		return nil, ctx.Err()
+	}
 }
 
 // verifyTrees drops the job, whose tasks then run again, if its image or its init files are damaged.

@@ -150,6 +150,10 @@ type jobState struct {
 	// initResult is nil until a scheduler has recorded one.
 	initResult atomic.Pointer[jobpb.InitResult]
 
+	// preparation is that of preparedPhases.
+	preparation    jobpb.Preparation
+	preparedPhases []uint32
+
 	trees jobTrees
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
@@ -357,7 +361,7 @@ func (a *Agent) scheduleResponse(j *jobState) {
 		delay = backlogReportDelay
 	}
 	switch delay = max(delay, j.minReportDelay); {
-	case j.heldReply == nil:
+	case j.heldReply == nil, j.isPreparing():
 	case len(j.attempts) == 0, hasUpdates && j.minReportDelay == 0 && j.meanDuration > 0 && a.computeWindow(j) >= 2*j.reportedWindow:
 		a.sendResponse(j)
 	case hasUpdates && time.Until(j.responseDeadline) > delay:
@@ -374,7 +378,7 @@ func (a *Agent) sendResponse(j *jobState) {
 	j.started = slices.DeleteFunc(j.started, func(id uint64) bool { return j.attempts[id] == nil })
 	response := &jobpb.ExchangeResponse{
 		Outcomes: j.outcomes, StartedAttempts: j.started, RunningCount: uint32(j.runningCount), Window: uint32(j.reportedWindow),
-		CpuUs: j.unreportedCPUMicroseconds.Swap(0), Fault: a.fault,
+		CpuUs: j.unreportedCPUMicroseconds.Swap(0), Fault: a.fault, Preparation: j.preparation,
 	}
 	response.TaskIntervalUs = uint32(min(j.meanDuration/time.Duration(max(1, j.runningCount)), time.Hour).Microseconds())
 	if j.waiting != "" && time.Since(j.waitingSince) < waitingLifetime {

@@ -43,7 +43,7 @@ type Config struct {
 	Directory string
 	// UID and GID own the unpacked files.
 	UID, GID int
-	// The trees that no job uses take at most MaxIdleBytes, and no more than is free.
+	// The trees that no job uses take no more than is free, and at most MaxIdleBytes unless only one is left.
 	MaxIdleBytes int64
 	// GetFreeBytes returns the free space outside the reserve of the node's store.
 	GetFreeBytes func() int64
@@ -299,8 +299,8 @@ func (c *Cache) evictTrees(now time.Time, neededBytes int64) {
 		}
 	}
 	slices.SortFunc(idle, func(first, second *tree) int { return first.lastUsed.Compare(second.lastUsed) })
-	for _, t := range idle {
-		if idleBytes > min(c.config.MaxIdleBytes, freeBytes) {
+	for position, t := range idle {
+		if idleBytes > freeBytes || idleBytes > c.config.MaxIdleBytes && position < len(idle)-1 {
 			idleBytes, freeBytes = idleBytes-t.usedBytes, freeBytes+t.usedBytes
 			delete(c.trees, t.key)
 			c.garbage = append(c.garbage, t)

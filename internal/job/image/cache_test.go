@@ -176,7 +176,6 @@ func startForks(t *testing.T) {
 func TestForksDuringTheUnpackingDamageNoImage(t *testing.T) {
 	f := newFixture(t)
 	image := f.packImage("for name in {1..20}; do echo >$name; done; cp /bin/true z")
-	f.cache.config.MaxIdleBytes = 0
 	startForks(t)
 	for round := range 20 {
 		lease, release := f.acquireLease(image)
@@ -184,7 +183,7 @@ func TestForksDuringTheUnpackingDamageNoImage(t *testing.T) {
 		require.NoError(t, lease.Verify(t.Context()))
 		require.EqualValues(t, round+1, image.fetchCount.Load())
 		release()
-		f.cache.evictTrees(time.Now(), 0)
+		f.cache.evictTrees(time.Now(), 1<<60)
 	}
 }
 
@@ -349,6 +348,9 @@ func TestUnusedImagesAreEvictedOldestFirst(t *testing.T) {
 	}
 	requireKept(true, false, true, true)
 	f.freeBytes.Store(100 << 10)
+	requireKept(true, false, false, true)
+	f.freeBytes.Store(1 << 30)
+	f.cache.config.MaxIdleBytes = 1
 	requireKept(true, false, false, true)
 	f.freeBytes.Store(0)
 	requireKept(true, false, false, false)

@@ -161,6 +161,56 @@ func (OutcomeKind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{1}
 }
 
+// How far a node has fetched the images, assets and init files that a stage needs.
+type Preparation int32
+
+const (
+	Preparation_PREPARATION_UNSPECIFIED Preparation = 0
+	Preparation_PREPARATION_RUNNING     Preparation = 1
+	Preparation_PREPARATION_DONE        Preparation = 2
+)
+
+// Enum value maps for Preparation.
+var (
+	Preparation_name = map[int32]string{
+		0: "PREPARATION_UNSPECIFIED",
+		1: "PREPARATION_RUNNING",
+		2: "PREPARATION_DONE",
+	}
+	Preparation_value = map[string]int32{
+		"PREPARATION_UNSPECIFIED": 0,
+		"PREPARATION_RUNNING":     1,
+		"PREPARATION_DONE":        2,
+	}
+)
+
+func (x Preparation) Enum() *Preparation {
+	p := new(Preparation)
+	*p = x
+	return p
+}
+
+func (x Preparation) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Preparation) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_job_jobpb_job_proto_enumTypes[2].Descriptor()
+}
+
+func (Preparation) Type() protoreflect.EnumType {
+	return &file_internal_job_jobpb_job_proto_enumTypes[2]
+}
+
+func (x Preparation) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Preparation.Descriptor instead.
+func (Preparation) EnumDescriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{2}
+}
+
 // Stage is a run of phases that one task executes back to back. Stage 0 has one task for each input and
 // holds the leading map phases, if any. Each later stage is a reduce phase and the map phases after it.
 type Stage struct {
@@ -3123,7 +3173,8 @@ type ExchangeResponse struct {
 	// Why outputs cannot commit.
 	Waiting string `protobuf:"bytes,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Why the node takes no tasks.
-	Fault         string `protobuf:"bytes,70,opt,name=fault,proto3" json:"fault,omitempty"`
+	Fault         string      `protobuf:"bytes,70,opt,name=fault,proto3" json:"fault,omitempty"`
+	Preparation   Preparation `protobuf:"varint,140,opt,name=preparation,proto3,enum=mobula.job.Preparation" json:"preparation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3212,6 +3263,13 @@ func (x *ExchangeResponse) GetFault() string {
 		return x.Fault
 	}
 	return ""
+}
+
+func (x *ExchangeResponse) GetPreparation() Preparation {
+	if x != nil {
+		return x.Preparation
+	}
+	return Preparation_PREPARATION_UNSPECIFIED
 }
 
 type EndRequest struct {
@@ -4412,7 +4470,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0eunlinked_files\x186 \x01(\fR\runlinkedFiles\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\x12*\n" +
-	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\x9c\x02\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\xd8\x02\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
@@ -4421,7 +4479,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x10task_interval_us\x18\x06 \x01(\rR\x0etaskIntervalUs\x12\x15\n" +
 	"\x06cpu_us\x18< \x01(\x03R\x05cpuUs\x12\x18\n" +
 	"\awaiting\x18\x05 \x01(\tR\awaiting\x12\x14\n" +
-	"\x05fault\x18F \x01(\tR\x05fault\"#\n" +
+	"\x05fault\x18F \x01(\tR\x05fault\x12:\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\x0e2\x17.mobula.job.PreparationR\vpreparation\"#\n" +
 	"\n" +
 	"EndRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"?\n" +
@@ -4513,7 +4572,11 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x15OUTCOME_KIND_DEFERRED\x10\x04\x12\x19\n" +
 	"\x15OUTCOME_KIND_REPLACED\x10\x05\x12\x19\n" +
 	"\x15OUTCOME_KIND_DECLINED\x10\x06\x12\x1a\n" +
-	"\x16OUTCOME_KIND_TOO_LARGE\x102B3Z1github.com/mobula-store/mobula/internal/job/jobpbb\x06proto3"
+	"\x16OUTCOME_KIND_TOO_LARGE\x102*Y\n" +
+	"\vPreparation\x12\x1b\n" +
+	"\x17PREPARATION_UNSPECIFIED\x10\x00\x12\x17\n" +
+	"\x13PREPARATION_RUNNING\x10\x01\x12\x14\n" +
+	"\x10PREPARATION_DONE\x10\x02B3Z1github.com/mobula-store/mobula/internal/job/jobpbb\x06proto3"
 
 var (
 	file_internal_job_jobpb_job_proto_rawDescOnce sync.Once
@@ -4527,126 +4590,128 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 	return file_internal_job_jobpb_job_proto_rawDescData
 }
 
-var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
-	(*Stage)(nil),                   // 2: mobula.job.Stage
-	(*Limits)(nil),                  // 3: mobula.job.Limits
-	(*SidecarRule)(nil),             // 4: mobula.job.SidecarRule
-	(*ReadScope)(nil),               // 5: mobula.job.ReadScope
-	(*OutputQuota)(nil),             // 6: mobula.job.OutputQuota
-	(*Plan)(nil),                    // 7: mobula.job.Plan
-	(*PhaseSettings)(nil),           // 8: mobula.job.PhaseSettings
-	(*TableLocation)(nil),           // 9: mobula.job.TableLocation
-	(*PathRoot)(nil),                // 10: mobula.job.PathRoot
-	(*AssetSummary)(nil),            // 11: mobula.job.AssetSummary
-	(*Progress)(nil),                // 12: mobula.job.Progress
-	(*StderrSummary)(nil),           // 13: mobula.job.StderrSummary
-	(*StderrLine)(nil),              // 14: mobula.job.StderrLine
-	(*Record)(nil),                  // 15: mobula.job.Record
-	(*InitResult)(nil),              // 16: mobula.job.InitResult
-	(*HostChange)(nil),              // 17: mobula.job.HostChange
-	(*Failure)(nil),                 // 18: mobula.job.Failure
-	(*FailureLog)(nil),              // 19: mobula.job.FailureLog
-	(*StreamExcerpt)(nil),           // 20: mobula.job.StreamExcerpt
-	(*Result)(nil),                  // 21: mobula.job.Result
-	(*OutputFile)(nil),              // 22: mobula.job.OutputFile
-	(*ReusedOutput)(nil),            // 23: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 24: mobula.job.Task
-	(*Row)(nil),                     // 25: mobula.job.Row
-	(*Group)(nil),                   // 26: mobula.job.Group
-	(*Assignment)(nil),              // 27: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 28: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 29: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 30: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 31: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 32: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 33: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 34: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 35: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 36: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 37: mobula.job.AssetResponse
-	(*LogsRequest)(nil),             // 38: mobula.job.LogsRequest
-	(*LogsResponse)(nil),            // 39: mobula.job.LogsResponse
-	(*TaskLog)(nil),                 // 40: mobula.job.TaskLog
-	(*PieceRequest)(nil),            // 41: mobula.job.PieceRequest
-	(*PieceResponse)(nil),           // 42: mobula.job.PieceResponse
-	nil,                             // 43: mobula.job.Progress.GroupCountsEntry
-	nil,                             // 44: mobula.job.Record.RejectedAttemptsEntry
-	(*metadatapb.NamedKey)(nil),     // 45: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 46: mobula.cluster.Bucket
-	(*clusterpb.Image)(nil),         // 47: mobula.cluster.Image
-	(*blobpb.Blob)(nil),             // 48: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 49: mobula.metadata.PinnedObject
+	(Preparation)(0),                // 2: mobula.job.Preparation
+	(*Stage)(nil),                   // 3: mobula.job.Stage
+	(*Limits)(nil),                  // 4: mobula.job.Limits
+	(*SidecarRule)(nil),             // 5: mobula.job.SidecarRule
+	(*ReadScope)(nil),               // 6: mobula.job.ReadScope
+	(*OutputQuota)(nil),             // 7: mobula.job.OutputQuota
+	(*Plan)(nil),                    // 8: mobula.job.Plan
+	(*PhaseSettings)(nil),           // 9: mobula.job.PhaseSettings
+	(*TableLocation)(nil),           // 10: mobula.job.TableLocation
+	(*PathRoot)(nil),                // 11: mobula.job.PathRoot
+	(*AssetSummary)(nil),            // 12: mobula.job.AssetSummary
+	(*Progress)(nil),                // 13: mobula.job.Progress
+	(*StderrSummary)(nil),           // 14: mobula.job.StderrSummary
+	(*StderrLine)(nil),              // 15: mobula.job.StderrLine
+	(*Record)(nil),                  // 16: mobula.job.Record
+	(*InitResult)(nil),              // 17: mobula.job.InitResult
+	(*HostChange)(nil),              // 18: mobula.job.HostChange
+	(*Failure)(nil),                 // 19: mobula.job.Failure
+	(*FailureLog)(nil),              // 20: mobula.job.FailureLog
+	(*StreamExcerpt)(nil),           // 21: mobula.job.StreamExcerpt
+	(*Result)(nil),                  // 22: mobula.job.Result
+	(*OutputFile)(nil),              // 23: mobula.job.OutputFile
+	(*ReusedOutput)(nil),            // 24: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 25: mobula.job.Task
+	(*Row)(nil),                     // 26: mobula.job.Row
+	(*Group)(nil),                   // 27: mobula.job.Group
+	(*Assignment)(nil),              // 28: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 29: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 30: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 31: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 32: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 33: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 34: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 35: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 36: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 37: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 38: mobula.job.AssetResponse
+	(*LogsRequest)(nil),             // 39: mobula.job.LogsRequest
+	(*LogsResponse)(nil),            // 40: mobula.job.LogsResponse
+	(*TaskLog)(nil),                 // 41: mobula.job.TaskLog
+	(*PieceRequest)(nil),            // 42: mobula.job.PieceRequest
+	(*PieceResponse)(nil),           // 43: mobula.job.PieceResponse
+	nil,                             // 44: mobula.job.Progress.GroupCountsEntry
+	nil,                             // 45: mobula.job.Record.RejectedAttemptsEntry
+	(*metadatapb.NamedKey)(nil),     // 46: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 47: mobula.cluster.Bucket
+	(*clusterpb.Image)(nil),         // 48: mobula.cluster.Image
+	(*blobpb.Blob)(nil),             // 49: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 50: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
-	2,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
-	3,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
-	4,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	45, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	46, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	46, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
-	5,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
-	11, // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
-	46, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
-	46, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
-	46, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
-	47, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
-	9,  // 12: mobula.job.Plan.table:type_name -> mobula.job.TableLocation
-	10, // 13: mobula.job.Plan.path_roots:type_name -> mobula.job.PathRoot
-	8,  // 14: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
-	3,  // 15: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
-	47, // 16: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
-	13, // 17: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	43, // 18: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
-	14, // 19: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	7,  // 20: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	3,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
+	4,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
+	5,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
+	46, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	47, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	47, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	6,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
+	12, // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
+	47, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
+	47, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
+	47, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
+	48, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
+	10, // 12: mobula.job.Plan.table:type_name -> mobula.job.TableLocation
+	11, // 13: mobula.job.Plan.path_roots:type_name -> mobula.job.PathRoot
+	9,  // 14: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
+	4,  // 15: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
+	48, // 16: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
+	14, // 17: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	44, // 18: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
+	15, // 19: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	8,  // 20: mobula.job.Record.plan:type_name -> mobula.job.Plan
 	0,  // 21: mobula.job.Record.state:type_name -> mobula.job.State
-	12, // 22: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	44, // 23: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	16, // 24: mobula.job.Record.init:type_name -> mobula.job.InitResult
-	18, // 25: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
-	22, // 26: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
-	19, // 27: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
-	20, // 28: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
-	20, // 29: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
-	18, // 30: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	22, // 31: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	25, // 32: mobula.job.Result.row:type_name -> mobula.job.Row
-	48, // 33: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	21, // 34: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	46, // 35: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	46, // 36: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	49, // 37: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	49, // 38: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	23, // 39: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	18, // 40: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	25, // 41: mobula.job.Task.row:type_name -> mobula.job.Row
-	26, // 42: mobula.job.Task.group:type_name -> mobula.job.Group
-	7,  // 43: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	27, // 44: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	6,  // 45: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	6,  // 46: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	16, // 47: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	13, // 22: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	45, // 23: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	17, // 24: mobula.job.Record.init:type_name -> mobula.job.InitResult
+	19, // 25: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
+	23, // 26: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
+	20, // 27: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
+	21, // 28: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
+	21, // 29: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
+	19, // 30: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	23, // 31: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	26, // 32: mobula.job.Result.row:type_name -> mobula.job.Row
+	49, // 33: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	22, // 34: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	47, // 35: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	47, // 36: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	50, // 37: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	50, // 38: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	24, // 39: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	19, // 40: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	26, // 41: mobula.job.Task.row:type_name -> mobula.job.Row
+	27, // 42: mobula.job.Task.group:type_name -> mobula.job.Group
+	8,  // 43: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	28, // 44: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	7,  // 45: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	7,  // 46: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	17, // 47: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
 	1,  // 48: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	24, // 49: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	16, // 50: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	29, // 51: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	7,  // 52: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	24, // 53: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	18, // 54: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	7,  // 55: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	40, // 56: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	49, // 57: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	21, // 58: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	22, // 59: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	25, // 49: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	17, // 50: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	30, // 51: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	2,  // 52: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
+	8,  // 53: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	25, // 54: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	19, // 55: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	8,  // 56: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	41, // 57: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	50, // 58: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	22, // 59: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	23, // 60: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -4660,7 +4725,7 @@ func file_internal_job_jobpb_job_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,

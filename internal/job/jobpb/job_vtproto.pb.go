@@ -3102,6 +3102,13 @@ func (m *ExchangeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Preparation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Preparation))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Fault) > 0 {
 		i -= len(m.Fault)
 		copy(dAtA[i:], m.Fault)
@@ -5294,6 +5301,9 @@ func (m *ExchangeResponse) SizeVT() (n int) {
 	l = len(m.Fault)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Preparation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Preparation))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14196,6 +14206,25 @@ func (m *ExchangeResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Fault = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
+			}
+			m.Preparation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Preparation |= Preparation(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25256,6 +25285,25 @@ func (m *ExchangeResponse) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error 
 			}
 			m.Fault = stringValue
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Preparation", wireType)
+			}
+			m.Preparation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Preparation |= Preparation(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

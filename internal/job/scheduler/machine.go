@@ -55,7 +55,8 @@ type machine struct {
 	pacedUntil                  time.Duration
 	sessionCount, liveSlotCount int
 	// saturated holds the nodes whose backlog justified temporary copies at the last tick.
-	saturated []*node
+	saturated       []*node
+	hasPreparedNode bool
 	// cursor rotates the choice among equally suitable nodes.
 	cursor uint64
 
@@ -135,10 +136,15 @@ func (m *machine) updateNodes(infos []nodeInfo) {
 func (m *machine) revokeQueuedAttempts(n *node) {
 	for _, entry := range slices.Clone(n.attempts) {
 		if a := entry.attempt; !a.isStarted {
-			if m.revokeAttempt(a); len(a.task.attempts) == 0 {
-				m.placeTask(a.task)
-			}
+			m.withdrawAttempt(a)
 		}
+	}
+}
+
+// withdrawAttempt revokes an attempt, and places its task again unless it has another.
+func (m *machine) withdrawAttempt(a *attempt) {
+	if m.revokeAttempt(a); len(a.task.attempts) == 0 {
+		m.placeTask(a.task)
 	}
 }
 
@@ -219,6 +225,7 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 		m.revokeQueuedAttempts(n)
 		m.placeQueueElsewhere(n)
 	}
+	m.handlePreparation(n, response.Preparation)
 }
 
 // handleStart revokes the other attempts of a task that was queued on several nodes.
@@ -305,6 +312,9 @@ func (t *task) removeHolder(n *node) {
 func (m *machine) closeSession(n *node) {
 	if n.session != 0 {
 		m.sessionCount--
+	}
+	if n.isPreparing() {
+		n.preparation = jobpb.Preparation_PREPARATION_UNSPECIFIED
 	}
 	n.session, n.outstandingCount, n.runningCount, n.lastContact = 0, 0, 0, m.now
 	n.window, n.retainedCount, n.settledAttempts = initialWindowPerSlot*n.slotCount, 0, nil
@@ -412,6 +422,8 @@ func (m *machine) describeWaiting() string {
 			return m.nodes[index].fault
 		}
 		return fmt.Sprintf("none of the %d storage nodes is both live and able to run a task with these limits", len(m.nodes))
+	case m.countRunning() == 0 && slices.ContainsFunc(m.nodes, (*node).isPreparing):
+		return "the nodes fetch the job's image, assets or init files"
 	case m.countRunning() == 0 && slices.ContainsFunc(m.nodes, func(n *node) bool {
 		return len(n.attempts) > 0 && !n.attempts[0].isStarted && m.now-n.attempts[0].since > waitingLifetime
 	}):

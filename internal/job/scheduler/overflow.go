@@ -25,6 +25,9 @@ func (m *machine) estimateBacklog(n *node) time.Duration {
 	if !n.isUsable() || busyDuration < overflowMargin {
 		return 0
 	}
+	if n.isPreparing() && n.pendingCount > 0 {
+		return busyDuration // How long it will take is unknown, so the estimate is how long it has taken.
+	}
 	return busyDuration / time.Duration(n.finishedCount+1) * time.Duration(n.pendingCount) / 2
 }
 
@@ -73,7 +76,7 @@ func (m *machine) takeOverflow(n *node) {
 		if !m.acceptsOverflow(n) {
 			return
 		}
-		for holder.site == n.site && m.acceptsOverflow(n) {
+		for n.canRelieve(holder) && m.acceptsOverflow(n) {
 			t := holder.queue.findSmallest(func(t *task) bool { return t.state == taskPending && slices.Contains(t.holders, holder.id) })
 			if t == nil || !m.reserveTransfer(holder, n, t, m.estimateBacklog(holder)) {
 				break

@@ -127,13 +127,22 @@ func compareLoadShares(first, second *node) int {
 	return cmp.Compare(len(first.attempts)*second.slotCount, len(second.attempts)*first.slotCount)
 }
 
-// compareLoads orders nodes by their load for their size, and then the near ones first.
+// compareLoads orders nodes by their load for their size, then the prepared ones first, and then the near ones.
 func compareLoads(first, second *node) int {
 	order := compareLoadShares(first, second)
 	switch {
-	case order != 0 || first.isNear == second.isNear:
+	case order != 0:
 		return order
-	case first.isNear:
+	case first.isPrepared() != second.isPrepared():
+		return orderTrueFirst(first.isPrepared())
+	case first.isNear != second.isNear:
+		return orderTrueFirst(first.isNear)
+	}
+	return 0
+}
+
+func orderTrueFirst(isFirstTrue bool) int {
+	if isFirstTrue {
 		return -1
 	}
 	return 1
@@ -258,7 +267,7 @@ func (m *machine) isFairShare(n *node, t *task) bool {
 			return false
 		}
 		other := m.getNode(id)
-		return other.isUsable() && len(n.attempts)*other.slotCount > (len(other.attempts)+other.pendingCount/2)*n.slotCount
+		return other.isReady() && len(n.attempts)*other.slotCount > (len(other.attempts)+other.pendingCount/2)*n.slotCount
 	})
 }
 
@@ -268,7 +277,7 @@ func (m *machine) chooseNode(isSuitable func(*node) bool) (chosen *node) {
 	for offset := range m.nodes {
 		n := m.nodes[(m.cursor+uint64(offset))%uint64(len(m.nodes))]
 		if isSuitable(n) && n.isPreferable(chosen) {
-			if chosen = n; len(n.attempts) == 0 && n.isNear {
+			if chosen = n; len(n.attempts) == 0 && n.isNear && n.isPrepared() == m.hasPreparedNode {
 				break
 			}
 		}

@@ -69,7 +69,7 @@ func (m *machine) takeRequest(n *node) (_ exchange, isNeeded bool) {
 	request := n.request
 	n.request, n.requestSize = nil, 0
 	isProbeDue := n.isSuspended && n.isLive && m.now-n.lastContact >= probeInterval
-	needsPoll := n.outstandingCount == 0 && (len(n.attempts) > 0 || isProbeDue)
+	needsPoll := n.outstandingCount == 0 && (len(n.attempts) > 0 || isProbeDue || n.isPreparing())
 	if !needsPoll && len(request.Assignments)+len(request.RevokedAttempts) == 0 {
 		return exchange{}, false
 	}

@@ -27,18 +27,21 @@ type simulatedAttempt struct {
 // simulatedAgent follows the agent's protocol: sessions, one held request, detached attempts and retained results.
 type simulatedAgent struct {
 	nodeInfo
-	isPaused         bool
-	isDiskFull       bool
-	fault            string
-	session          uint64
-	queued, running  []*simulatedAttempt
-	response         *jobpb.ExchangeResponse
-	heldSince        time.Duration
-	reportDelay      time.Duration
-	isHolding        bool
-	slowdown         time.Duration
-	committedCount   int
-	unreadableInputs map[uint32]bool
+	isPaused        bool
+	isDiskFull      bool
+	fault           string
+	session         uint64
+	queued, running []*simulatedAttempt
+	response        *jobpb.ExchangeResponse
+	heldSince       time.Duration
+	reportDelay     time.Duration
+	isHolding       bool
+	slowdown        time.Duration
+	// The preparation starts with the first queued attempt, unless its duration is zero.
+	preparationDuration, preparedAt time.Duration
+	preparation                     jobpb.Preparation
+	committedCount                  int
+	unreadableInputs                map[uint32]bool
 	// retained holds the session's attempts whose outputs can be linked.
 	retained map[uint64]bool
 }
@@ -251,17 +254,25 @@ func (s *simulation) stepAgent(agent *simulatedAgent) {
 		response.Outcomes = append(response.Outcomes, outcome)
 		return true
 	})
-	for len(agent.queued) > 0 && len(agent.running) < agent.slotCount {
+	wasPreparing := agent.preparation == jobpb.Preparation_PREPARATION_RUNNING
+	if agent.preparedAt == 0 && agent.preparationDuration > 0 && len(agent.queued) > 0 {
+		agent.preparation, agent.preparedAt = jobpb.Preparation_PREPARATION_RUNNING, now+agent.preparationDuration
+	} else if wasPreparing && now >= agent.preparedAt {
+		agent.preparation = jobpb.Preparation_PREPARATION_DONE
+	}
+	isPreparing := agent.preparation == jobpb.Preparation_PREPARATION_RUNNING
+	for !isPreparing && len(agent.queued) > 0 && len(agent.running) < agent.slotCount {
 		attempt := agent.queued[0]
 		attempt.endsAt = now + s.taskDuration*agent.slowdown
 		agent.queued, agent.running = agent.queued[1:], append(agent.running, attempt)
 		response.StartedAttempts = append(response.StartedAttempts, attempt.assignment.Attempt)
 	}
 	hasUpdates := len(response.Outcomes)+len(response.StartedAttempts) > 0 && now-agent.heldSince >= max(s.minReportDelay, agent.reportDelay)
-	if agent.isHolding && (hasUpdates || len(agent.running) == 0 || now-agent.heldSince >= 500*time.Millisecond) {
+	isIdle := len(agent.running) == 0 && !isPreparing
+	if agent.isHolding && (hasUpdates || isIdle || now-agent.heldSince >= 500*time.Millisecond) {
 		response.Window, response.RunningCount = uint32(s.windowPerSlot*agent.slotCount), uint32(len(agent.running))
 		response.TaskIntervalUs = uint32(min(time.Hour, s.taskDuration*agent.slowdown/time.Duration(agent.slotCount)).Microseconds())
-		response.Fault = agent.fault
+		response.Fault, response.Preparation = agent.fault, agent.preparation
 		s.respond(agent, agent.session, response)
 		agent.isHolding, agent.response = false, &jobpb.ExchangeResponse{}
 	}
@@ -362,6 +373,11 @@ func runFaultySimulation(t *testing.T, seed uint64) *simulation {
 	s.lossProbability, s.discardProbability = 0.02*s.random.Float64(), 0.1*s.random.Float64()
 	s.retainProbability, s.busyProbability = s.random.Float64(), 0.1*s.random.Float64()
 	s.maxCommitDelay, s.machine.backlogLimit = time.Duration(s.random.IntN(600))*time.Millisecond, 4+s.random.IntN(100)
+	for _, agent := range s.agents {
+		if seed%2 == 1 {
+			agent.preparationDuration = time.Duration(s.random.IntN(6000)) * time.Millisecond
+		}
+	}
 	s.addRandomTasks(100)
 	for range 10 {
 		s.addTask()

@@ -97,6 +97,8 @@ type node struct {
 	isContacted bool
 	// fault is the agent's last report of why it takes no tasks.
 	fault string
+	// preparation is the agent's last report. A node that is preparing gets no task, and is polled.
+	preparation jobpb.Preparation
 	// pendingCount counts the tasks in queue that are still pending.
 	pendingCount int
 	// finishedCount counts the tasks that the node has finished since busySince, when it last had no attempt.
@@ -126,7 +128,7 @@ type node struct {
 const maxRequestSize = 8 << 20
 
 func (n *node) admitsAssignment() bool {
-	return n.isUsable() && n.requestSize < maxRequestSize && n.budget.admitsAttempt()
+	return n.isReady() && n.requestSize < maxRequestSize && n.budget.admitsAttempt()
 }
 
 func (n *node) isUsable() bool { return n.isLive && n.slotCount > 0 && !n.isSuspended }
