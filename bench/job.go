@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -223,7 +225,8 @@ func (s *inputSet) formatExpectedOutput(count int, reduced bool, outputSize int)
 		return fmt.Appendln(nil, s.sumMatches())
 	}
 	for _, matchCount := range s.matchCounts[:count] {
-		expected = fmt.Appendf(expected, "%-*d\n", max(0, outputSize-1), matchCount)
+		line := strconv.Itoa(matchCount) // fmt refuses a width of over a million.
+		expected = fmt.Appendln(expected, line+strings.Repeat(" ", max(0, outputSize-1-len(line))))
 	}
 	return expected
 }
