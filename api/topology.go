@@ -1,6 +1,6 @@
 package api
 
-// The verdicts of ClusterStatus.Health.
+// The values of ClusterStatus.Health.
 const (
 	HealthHealthy = "healthy"
 	// HealthDegraded serves reads and writes, with less redundancy or fewer task nodes than configured.

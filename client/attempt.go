@@ -143,7 +143,7 @@ func (a *attempt) checkProgress() {
 		a.cancel(fmt.Errorf("no progress for %v", timeout))
 	case since != 0 && timeout > progressTimeout && a.client.isSilent(a.endpoint, since) && a.waitingSince.Load() == since:
 		a.cancel(errUnresponsive)
-	// An upload can delay the health check behind its own bytes, so the verdict applies only while the attempt makes no progress.
+	// An upload can delay the health check behind its own bytes, so the result applies only while the attempt makes no progress.
 	case since != 0 && a.client.isUnresponsive(a.endpoint, since) && a.waitingSince.Load() == since:
 		a.cancel(errUnresponsive)
 	default:

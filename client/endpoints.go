@@ -120,7 +120,7 @@ func (c *Client) isUnresponsive(target *endpoint, waitingSince int64) bool {
 	if target.unresponsiveAt.Load() > max(waitingSince, lastReply) {
 		return true
 	}
-	verdict, _, _ := target.healthChecks.Do("", func() (any, error) {
+	result, _, _ := target.healthChecks.Do("", func() (any, error) {
 		start := readClock()
 		ctx, cancel := context.WithCancel(context.Background())
 		defer cancel()
@@ -139,7 +139,7 @@ func (c *Client) isUnresponsive(target *endpoint, waitingSince int64) bool {
 		}
 		return hasFailed, nil
 	})
-	return verdict.(bool)
+	return result.(bool)
 }
 
 func (c *Client) isOtherResponsive(target *endpoint) bool {
@@ -162,7 +162,7 @@ func (c *Client) isSilent(target *endpoint, waitingSince int64) bool {
 	if measureAge(max(waitingSince, target.lastReply.Load())) < progressTimeout/2 {
 		return false
 	}
-	verdict, _, _ := target.healthChecks.Do("silence", func() (any, error) {
+	result, _, _ := target.healthChecks.Do("silence", func() (any, error) {
 		start := readClock()
 		ctx, cancel := context.WithTimeout(context.Background(), progressTimeout/2)
 		defer cancel()
@@ -170,7 +170,7 @@ func (c *Client) isSilent(target *endpoint, waitingSince int64) bool {
 		// A gateway that refuses the connection may be draining, and still finish the request.
 		return ctx.Err() != nil && target.lastReply.Load() < start, nil
 	})
-	return verdict.(bool)
+	return result.(bool)
 }
 
 // hasConnected reports whether any gateway has ever replied.

@@ -50,7 +50,7 @@ func TestFailedHealthCheckAppliesToAttemptsThatWereWaiting(t *testing.T) {
 	target.unresponsiveAt.Store(longAgo + 2)
 	require.True(t, c.isUnresponsive(target, longAgo+1))
 	target.lastReply.Store(readClock() + int64(time.Hour))
-	require.False(t, c.isUnresponsive(target, longAgo+1), "a later reply cancels the verdict")
+	require.False(t, c.isUnresponsive(target, longAgo+1), "a later reply cancels the result")
 }
 
 func TestUploadBeyondTheSocketBuffersShowsThatTheGatewayIsAlive(t *testing.T) {

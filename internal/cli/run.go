@@ -11,7 +11,7 @@ With --tasks, each row of a table is a task, its columns are variables, and its 
 Inputs are read as they stood at submission. A map task gets one input on stdin and as the file
 $MOBULA_INPUT_FILE, and its stdout is its output. Commands run as in plain bash. A program of
 the command that fails, also in a pipeline or substitution, fails the task unless the command tests it;
-grep without a match and SIGPIPE pass. A script, eval or bash -c is judged by its final status, but a
+grep without a match and SIGPIPE pass. A script, eval or bash -c is checked by its final status, but a
 decompressor that finds its input truncated or corrupt fails the task at any depth.`
 
 func newRunCommand() *cobra.Command {

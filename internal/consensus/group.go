@@ -170,7 +170,7 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	return g, nil
 }
 
-// stop waits for the handover of leadership until ctx ends, and then for the delivery of the farewell.
+// stop waits for the handover of leadership until ctx ends, and then for the delivery of the shutdown record.
 func (g *Group) stop(ctx context.Context) error {
 	handedOver := make(chan struct{})
 	g.host.loop.call(func() { g.replica.beginHandover(handedOver) })
@@ -181,7 +181,7 @@ func (g *Group) stop(ctx context.Context) error {
 	var deliveries sync.WaitGroup
 	defer deliveries.Wait()
 	g.host.loop.call(func() {
-		g.replica.sendFarewell(&deliveries)
+		g.replica.sendShutdownRecord(&deliveries)
 		g.replica.stop(errStopped)
 	})
 	g.cancel()

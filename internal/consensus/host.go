@@ -82,8 +82,8 @@ type Host struct {
 	// diskFailed is notified when an error of the disk has stopped a replica.
 	diskFailed chan struct{}
 
-	computeTag      func(message []byte) []byte
-	farewellTimeout time.Duration
+	computeTag            func(message []byte) []byte
+	shutdownRecordTimeout time.Duration
 
 	// lifecycle serializes starting and stopping groups, and the flushes of a checkpoint.
 	lifecycle wait.Mutex
@@ -116,7 +116,7 @@ func OpenHost(config Config) (*Host, error) {
 		return nil, fmt.Errorf("lock Raft directory %s: %w", config.Directory, err)
 	}
 	h := &Host{config: config, computeTag: config.Transport.NewTagFunction(), self: config.Transport.Self(), directoryLock: directoryLock, disk: disk, backgroundSlots: newSlots(), groups: map[GroupID]*Group{}}
-	h.loop, h.farewellTimeout, h.diskFailed = newEventLoop(h), defaultFarewellTimeout, make(chan struct{}, 1)
+	h.loop, h.shutdownRecordTimeout, h.diskFailed = newEventLoop(h), defaultShutdownRecordTimeout, make(chan struct{}, 1)
 	openLog := wal.Open
 	if config.FollowsDiskFailure {
 		openLog = wal.Reopen
@@ -132,7 +132,7 @@ func OpenHost(config Config) (*Host, error) {
 	h.snapshots = newSnapshotService(h)
 	h.loop.start(log)
 	packetMethod.HandleInline(config.Transport, h.loop.receivePacket)
-	farewellMethod.HandleInline(config.Transport, h.loop.receiveFarewell)
+	shutdownRecordMethod.HandleInline(config.Transport, h.loop.receiveShutdownRecord)
 	snapshotMethod.Handle(config.Transport, h.snapshots.serveChunk)
 	MarksMethod.Handle(config.Transport, h.serveMarks)
 	confirmAppliedMethod.Handle(config.Transport, h.confirmApplied)

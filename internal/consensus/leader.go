@@ -268,7 +268,7 @@ func (r *replica) balanceLeadership(isCaughtUp func(rpc.NodeID) bool) {
 	}
 }
 
-// beginHandover closes done once this replica does not lead, or has no one to hand over to, and knows the recipients of its farewell.
+// beginHandover closes done once this replica does not lead, or has no one to hand over to, and knows the recipients of its shutdown record.
 func (r *replica) beginHandover(done chan struct{}) {
 	r.isStopping = true
 	r.returnLease()
@@ -279,8 +279,8 @@ func (r *replica) beginHandover(done chan struct{}) {
 			return p != nil && p.isLive() && p.canLead && !r.group.host.config.Transport.IsSuspect(id)
 		})
 	}
-	r.probeFarewellSites()
-	if r.isLeader() && r.isTransferring || r.isChoosingFarewellSite() {
+	r.probeShutdownRecordSites()
+	if r.isLeader() && r.isTransferring || r.isChoosingShutdownRecordSite() {
 		r.handedOver = done
 	} else {
 		close(done)
@@ -289,7 +289,7 @@ func (r *replica) beginHandover(done chan struct{}) {
 
 func (r *replica) checkHandover() {
 	// The pending write is the vote for the successor.
-	if r.handedOver != nil && !r.isLeader() && r.pendingWriteCount == 0 && !r.isChoosingFarewellSite() {
+	if r.handedOver != nil && !r.isLeader() && r.pendingWriteCount == 0 && !r.isChoosingShutdownRecordSite() {
 		close(r.handedOver)
 		r.handedOver = nil
 	}

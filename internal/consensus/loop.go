@@ -21,7 +21,7 @@ const (
 
 var packetMethod = rpc.NewMethod[consensuspb.Packet, rpc.Empty]("consensus.packet", rpc.Control).Duplex()
 
-// eventLoop drives all replicas of a host. Other goroutines use only post, call, receivePacket and receiveFarewell.
+// eventLoop drives all replicas of a host. Other goroutines use only post, call, receivePacket and receiveShutdownRecord.
 type eventLoop struct {
 	host          *Host
 	events        *wait.Queue[func()]

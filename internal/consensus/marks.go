@@ -4,7 +4,7 @@ package consensus
 // each keep a mark of every group: an entry that was committed and durable in every data site. A node replaces its
 // mark only with one from a history that has the previous one. Marks are used twice.
 //
-//   - A started replica that no running peer vouches for waits for marks, and takes the highest as a further reply
+//   - A started replica that no running peer confirms waits for marks, and takes the highest as a further reply
 //     to its probe. Every leader has every committed entry, so this blocks no election of an intact group. A
 //     rolled-back group elects nobody and appends nothing, so it continues by itself if an intact replica returns.
 //   - A mark that arrives after the election is compared with the history, after a linearizable read. If the entry is

@@ -106,7 +106,7 @@ func TestRestartedGroupWaitsForMarksAndAcceptsItsOwn(t *testing.T) {
 	}
 	c.crash("west-1")
 	c.start("west-1")
-	c.read("west-1", "key") // Running peers vouch for a single restart.
+	c.read("west-1", "key") // Running peers confirm a single restart.
 }
 
 func TestOldOrEmptyReplicasDoNotOutvoteASurvivor(t *testing.T) {

@@ -46,7 +46,7 @@ type peer struct {
 	stateHash *consensuspb.StateHash
 	peerProgress
 	peerLease
-	peerFarewell
+	peerShutdownRecord
 }
 
 // peerProgress is a leader's record of one peer in one term.
@@ -198,8 +198,8 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 			r.status.SilentSite = r.findSilentSite()
 		}
 	}
-	if envelope.Farewell != nil {
-		p.receiveFarewell(envelope.Farewell)
+	if envelope.ShutdownRecord != nil {
+		p.receiveShutdownRecord(envelope.ShutdownRecord)
 	}
 	if envelope.ProbeReply != nil {
 		p.hasAnsweredStop = r.isStopping

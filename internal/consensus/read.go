@@ -79,7 +79,7 @@ func (r *replica) checkRead(batch *readBatch) error {
 	}
 }
 
-// mayRequestReadIndex guards the library's shortcut for a single voter, which
+// mayRequestReadIndex guards the library's fast path for a single voter, which
 // answers with the commit index even before an entry of its term is committed.
 func (r *replica) mayRequestReadIndex() bool {
 	return len(r.membership.Voters) > 1 || !r.isLeader() || r.log.getID(r.log.commit).term == r.status.Term

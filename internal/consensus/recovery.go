@@ -7,7 +7,7 @@ package consensus
 // ends when the replies cover every majority that the replica can have been part of, or when a
 // leader has confirmed its term with a majority that excludes the replica. From then on the
 // replica follows no leader below the highest term reported, votes only above that term, and only
-// for a log at least as current as the best one reported. It campaigns once its own log is. farewell.go has a third way to end a probe.
+// for a log at least as current as the best one reported. It campaigns once its own log is. shutdown_record.go has a third way to end a probe.
 //
 // A vote or acknowledgement of the previous incarnation may still be in flight, or counted toward
 // a majority that is not yet complete and that the probe therefore cannot see. Any such majority
@@ -94,7 +94,7 @@ func (s recoveryProbe) evaluate(self rpc.NodeID, own *consensuspb.ProbeReply, de
 		}
 		return probeComplete
 	}
-	// Two replicas that both lost their disks cannot vouch for each other.
+	// Two replicas that both lost their disks cannot confirm each other.
 	return s.evaluateVoters(self, membership, getLastEntry(own) != initialEntry)
 }
 
@@ -216,7 +216,7 @@ func (r *replica) sendProbeReply(p *peer, incarnation uint64, leaderConfirmed bo
 	reply := r.buildProbeReply()
 	reply.Incarnation, reply.LeaderConfirmed = incarnation, leaderConfirmed
 	if p.successor == incarnation {
-		reply.Farewell = p.farewell
+		reply.ShutdownRecord = p.peerShutdownRecord.record
 	}
 	p.getEnvelope().ProbeReply = reply
 }
@@ -251,7 +251,7 @@ func (r *replica) evaluateProbe() probeProgress {
 		return probeInsufficient
 	}
 	progress := r.evaluateReplies()
-	if progress == probeInsufficient && r.findFarewell() != nil {
+	if progress == probeInsufficient && r.findShutdownRecord() != nil {
 		return probeSufficient
 	}
 	return progress
@@ -270,10 +270,10 @@ func (r *replica) checkProbe() {
 func (r *replica) finishProbe() {
 	term, best, _ := r.recoveryProbe.summarize(r.buildProbeReply())
 	// The verification by an earlier probe covered only that probe's result.
-	r.isVerified = r.isVouchedFor()
-	if farewell := r.findFarewell(); farewell != nil && r.evaluateReplies() == probeInsufficient {
-		term, r.isVerified = max(term, farewell.Term), true
-		if last := (entryID{term: farewell.LastTerm, index: farewell.LastIndex}); best.isBehind(last) {
+	r.isVerified = r.isConfirmedByPeers()
+	if shutdownRecord := r.findShutdownRecord(); shutdownRecord != nil && r.evaluateReplies() == probeInsufficient {
+		term, r.isVerified = max(term, shutdownRecord.Term), true
+		if last := (entryID{term: shutdownRecord.LastTerm, index: shutdownRecord.LastIndex}); best.isBehind(last) {
 			best = last
 		}
 	}

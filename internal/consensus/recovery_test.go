@@ -124,7 +124,7 @@ func TestForgetfulWitnessDoesNotElectOlderState(t *testing.T) {
 	}
 }
 
-func TestLeaderVouchesForReplicaThatReachesTwoPeers(t *testing.T) {
+func TestLeaderConfirmsReplicaThatReachesTwoPeers(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
 	leader := c.waitForPreferredLeader(fiveVoters...)
 	count := c.write(leader.name, "key", AllSites)

@@ -3,7 +3,7 @@ package consensus
 // Marks trail the log, so a group whose disks have returned to a moment after every mark elects a leader as if it were
 // intact. Two rules keep what is left of the lost entries.
 //
-//   - A replica is unverified from its start until replicas that have kept running vouch for it. A leader that counted the vote
+//   - A replica is unverified from its start until replicas that have kept running confirm it. A leader that counted the vote
 //     of an unverified replica starts its term with a gap nonce. Storage nodes then keep their copies, as after a restore.
 //   - A replica that has committed an entry which its leader lacks takes no entry or snapshot from that leader, and halts the group.
 //
@@ -41,8 +41,8 @@ func (r *replica) generateNonce() uint64 {
 	return rand.Uint64() | 1
 }
 
-// isVouchedFor reports whether the probe has a reply of a verified and caught-up replica from every majority that this one can have been part of.
-func (r *replica) isVouchedFor() bool {
+// isConfirmedByPeers reports whether the probe has a reply of a verified and caught-up replica from every majority that this one can have been part of.
+func (r *replica) isConfirmedByPeers() bool {
 	_, _, membership := r.recoveryProbe.summarize(r.buildProbeReply())
 	peerCount, otherCount := 0, 0
 	for _, voter := range membership.Voters {

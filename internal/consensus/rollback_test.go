@@ -68,7 +68,7 @@ func TestRolledBackGroupHaltsAndKeepsAnIntactReplica(t *testing.T) {
 	}
 }
 
-func TestReplicaBehindItsProbeVouchesForNoPeer(t *testing.T) {
+func TestReplicaBehindItsProbeConfirmsNoPeer(t *testing.T) {
 	var reply *consensuspb.ProbeReply
 	runScript(t, func(s scriptedPeers) {
 		s.answerProbe(4, entryID{term: 4, index: 20})

@@ -26,8 +26,8 @@ const (
 	outlierDuration     = 20 * time.Second
 	maxOutlierGap       = 5 * time.Second
 	severeLateTickCount = 64
-	// minJudgedByteRate is the log's growth at about 600 small writes a second.
-	minJudgedByteRate = 150_000
+	// minEvaluatedByteRate is the log's growth at about 600 small writes a second.
+	minEvaluatedByteRate = 150_000
 	// The load that a slow host sheds may have been the cause, so it returns only after a hold-down.
 	minSlowHoldDown = 2 * time.Minute
 	maxSlowHoldDown = 30 * time.Minute
@@ -91,7 +91,7 @@ func (l *eventLoop) tickHealth(dueTime time.Time) {
 	if start := l.syncStartTime.Load(); start != nil && start.Before(dueTime) {
 		dueTime = *start
 	}
-	if l.recordTick(time.Since(dueTime) > lateTickDelay, l.host.config.MinLateTickCount, l.now) && l.byteRate >= minJudgedByteRate &&
+	if l.recordTick(time.Since(dueTime) > lateTickDelay, l.host.config.MinLateTickCount, l.now) && l.byteRate >= minEvaluatedByteRate &&
 		l.recordOutlier(l.now) && l.slowHoldDown.extend(l.now, minSlowHoldDown, maxSlowHoldDown) {
 		l.host.config.Logger.Warn("node is slower than its peers, and hands over its leaderships and leases",
 			"late_tick_count", l.countLateTicks(), "hold_down", l.slowHoldDown.duration)

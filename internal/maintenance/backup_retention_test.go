@@ -53,7 +53,7 @@ func TestBackupStaysCompleteAcrossDeletesAndMoves(t *testing.T) {
 		})
 		f.expected, f.bucket = maps.Clone(listed), f.objects.Member.GetMap().GetBucket(bucketName)
 		f.waitForCopies(oneCopyPerSite)
-		f.waitForVerdict(api.HealthHealthy, "")
+		f.waitForHealth(api.HealthHealthy, "")
 		f.deleteAllObjects()
 		f.collectGarbage()
 	}
@@ -72,14 +72,14 @@ func TestBackupEndsAtItsLimitAndItsRestoreSaysSo(t *testing.T) {
 	require.EqualValues(t, 4, f.countStoredCopies())
 
 	require.NoError(t, f.client.DeleteObject(f.ctx, bucketName, "second"))
-	f.waitForVerdict(api.HealthDegraded, "no longer complete")
+	f.waitForHealth(api.HealthDegraded, "no longer complete")
 	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.countStoredCopies()) })
 	f.restoreAllGroups(directory)
-	f.waitForVerdict(api.HealthUnavailable, "2 restored objects have no intact copy")
+	f.waitForHealth(api.HealthUnavailable, "2 restored objects have no intact copy")
 	for key := range f.expected {
 		f.waitUntil(func(c *assert.CollectT) { assert.NoError(c, f.client.DeleteObject(f.ctx, bucketName, key)) })
 	}
 	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.readRecoveryStatus(c).UnreadableCount) })
 	require.NoError(t, f.client.ReleaseBackup(f.ctx, backup.ID))
-	f.waitForVerdict(api.HealthHealthy, "")
+	f.waitForHealth(api.HealthHealthy, "")
 }

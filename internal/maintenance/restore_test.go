@@ -408,14 +408,14 @@ func TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage(t *testing.T) {
 func TestRestoreIsHealthyOnlyOnceMissingCopiesAreRepaired(t *testing.T) {
 	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{}), t.TempDir()
 	f.putObject("key", []byte("data"))
-	f.waitForVerdict(api.HealthHealthy, "")
+	f.waitForHealth(api.HealthHealthy, "")
 	_, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
 	moved := f.getBlob("key").Copies[0]
 	require.NoError(t, f.GetNode(f.getNodeName(moved)).Store.DeleteCopies([]*blobpb.WriteID{moved.Id}))
 	_, err = f.client.RestoreBackup(f.ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
 	require.NoError(t, err)
-	f.waitForVerdict(api.HealthHealthy, "")
+	f.waitForHealth(api.HealthHealthy, "")
 	f.checkCopies(t, oneCopyPerSite)
 }
 

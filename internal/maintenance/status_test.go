@@ -26,7 +26,7 @@ func (f *fixture) readStatus() *api.ClusterStatus {
 	return recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).GetClusterStatus(f.ctx)
 }
 
-func (f *fixture) waitForVerdict(expectedHealth, expectedProblem string) {
+func (f *fixture) waitForHealth(expectedHealth, expectedProblem string) {
 	f.waitUntil(func(c *assert.CollectT) {
 		status := f.readStatus()
 		assert.Equal(c, expectedHealth, status.Health, status.Problems)
@@ -75,23 +75,23 @@ func TestStatusCountsTheCopiesOfRemovedNodes(t *testing.T) {
 	first, second := f.getNodeName(copies[0]), f.getNodeName(copies[1])
 	f.StopNode(first)
 	f.applyChange((*topology.Administrator).RemoveNode, first, api.ChangeRequest{Force: true})
-	f.waitForVerdict(api.HealthDegraded, "copies that were on removed nodes: "+first)
+	f.waitForHealth(api.HealthDegraded, "copies that were on removed nodes: "+first)
 	sites := f.readStatus().Sites
 	require.EqualValues(t, 1, sites[0].PendingRepairCount+sites[1].PendingRepairCount)
 
 	f.StopNode(second)
 	f.applyChange((*topology.Administrator).RemoveNode, second, api.ChangeRequest{Force: true, AcceptDataLoss: true})
-	f.waitForVerdict(api.HealthUnavailable, "objects with no copy on a live node")
+	f.waitForHealth(api.HealthUnavailable, "objects with no copy on a live node")
 	require.NoError(t, f.client.DeleteObject(f.ctx, bucketName, "key"))
-	f.waitForVerdict(api.HealthHealthy, "")
+	f.waitForHealth(api.HealthHealthy, "")
 }
 
 func TestStatusIsReadOnlyWhileALoneSiteLacksASecondStorageNode(t *testing.T) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{})
-	f.waitForVerdict(api.HealthDegraded, "removed site")
+	f.waitForHealth(api.HealthDegraded, "removed site")
 	f.StopNode("east-storage-1")
-	f.waitForVerdict(api.HealthReadOnly, "east has 1 of 2")
+	f.waitForHealth(api.HealthReadOnly, "east has 1 of 2")
 }
 
 func TestSiteIsNotAddedWithTooFewStorageNodesForABucket(t *testing.T) {
@@ -127,7 +127,7 @@ func TestStorageNodeThatCannotBeDialedIsReportedAndRepaired(t *testing.T) {
 			_ = connection.Close()
 		}
 	}()
-	f.waitForVerdict(api.HealthDegraded, "advertised address of: "+name)
+	f.waitForHealth(api.HealthDegraded, "advertised address of: "+name)
 	f.waitForCopies(oneCopyPerSite)
 }
 
@@ -165,7 +165,7 @@ func TestStatusFindsAnUnreadableObjectBehindManyReadableOnes(t *testing.T) {
 		})
 	})
 	runWithout("east-storage-2", "west-storage-2", putObjects("unreadable-", 1))
-	runWithout(first, second, func() { f.waitForVerdict(api.HealthUnavailable, "objects with no copy on a live node: at least 1") })
+	runWithout(first, second, func() { f.waitForHealth(api.HealthUnavailable, "objects with no copy on a live node: at least 1") })
 }
 
 func TestSiteRemovalNamesADeadStorageNodeOfTheSurvivor(t *testing.T) {

@@ -41,8 +41,8 @@ func (c *confirmations) ObserveProposal(encoded []byte) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for _, resolution := range command.Resolutions {
-		// A resolver's verdict can still lose to the writer's abort.
-		if resolution.Writer == command.Writer && resolution.Verdict == metadatapb.Verdict_VERDICT_FINALIZE {
+		// A resolver's decision can still lose to the writer's abort.
+		if resolution.Writer == command.Writer && resolution.Decision == metadatapb.Decision_DECISION_FINALIZE {
 			c.writes[c.addedCount%confirmationCount] = shard.WriteKey{Writer: resolution.Writer, Sequence: resolution.Sequence}
 			c.addedCount++
 		}

@@ -16,8 +16,8 @@ func TestLookupReturnsStagedRecordOnlyAfterItsWritersFinalization(t *testing.T) 
 	put, err := f.east.StagePut(f.ctx, ticket, testBucket, object, []uint64{1, 1})
 	require.NoError(t, err)
 	require.NoError(t, put.Wait(f.ctx))
-	observeResolution := func(proposer uint64, verdict metadatapb.Verdict) (isConfirmed bool) {
-		resolution := &metadatapb.Resolution{Writer: ticket.ID.Writer, Sequence: ticket.ID.Sequence, Verdict: verdict}
+	observeResolution := func(proposer uint64, decision metadatapb.Decision) (isConfirmed bool) {
+		resolution := &metadatapb.Resolution{Writer: ticket.ID.Writer, Sequence: ticket.ID.Sequence, Decision: decision}
 		encoded, err := (&metadatapb.Command{Writer: proposer, Resolutions: []*metadatapb.Resolution{resolution}}).MarshalVT()
 		require.NoError(t, err)
 		for _, server := range f.servers.Range {
@@ -27,12 +27,12 @@ func TestLookupReturnsStagedRecordOnlyAfterItsWritersFinalization(t *testing.T) 
 		}
 		return isConfirmed
 	}
-	require.False(t, observeResolution(0, metadatapb.Verdict_VERDICT_FINALIZE))
-	require.False(t, observeResolution(ticket.ID.Writer, metadatapb.Verdict_VERDICT_ABORT))
+	require.False(t, observeResolution(0, metadatapb.Decision_DECISION_FINALIZE))
+	require.False(t, observeResolution(ticket.ID.Writer, metadatapb.Decision_DECISION_ABORT))
 	_, err = f.west.GetObject(f.newContext(blockedResolutionDelay), testBucket, "key")
 	require.Error(t, err)
 
-	require.True(t, observeResolution(ticket.ID.Writer, metadatapb.Verdict_VERDICT_FINALIZE))
+	require.True(t, observeResolution(ticket.ID.Writer, metadatapb.Decision_DECISION_FINALIZE))
 	for _, client := range []*Client{f.east, f.west} {
 		current, err := client.GetObject(f.ctx, testBucket, "key")
 		require.NoError(t, err)

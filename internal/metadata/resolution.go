@@ -1,6 +1,6 @@
 package metadata
 
-// A resolution decides a staged write by probing its copies. Any replica may run one at any time: each verdict
+// A resolution decides a staged write by probing its copies. Any replica may run one at any time: each decision
 // rests on a fact that stays true, and the first in the log counts. test/model/parallel_commit.pml is the model.
 
 import (
@@ -64,20 +64,20 @@ func planResolution(presences []blobpb.Presence) resolutionStep {
 func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
 	ctx, cancel := context.WithTimeout(ctx, backgroundTimeout)
 	defer cancel()
-	verdict, err := r.chooseVerdict(ctx, write)
+	decision, err := r.chooseDecision(ctx, write)
 	if err == nil {
-		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Verdict: verdict, Probed: write.Blob.Copies}
+		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Decision: decision, Probed: write.Blob.Copies}
 		command := &metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
 		_, err = r.local.proposeCommand(ctx, command, consensus.Majority)
 	}
-	r.server.logger.Debug("resolution of a staged write ended", "shard", r.shardID, "key", write.Key, "verdict", verdict, "error", err)
+	r.server.logger.Debug("resolution of a staged write ended", "shard", r.shardID, "key", write.Key, "decision", decision, "error", err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	delete(r.running, write.ID)
 }
 
-// chooseVerdict handles an undecided write, or an unverified one. After an error the write stays as it is.
-func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (metadatapb.Verdict, error) {
+// chooseDecision handles an undecided write, or an unverified one. After an error the write stays as it is.
+func (r *resolver) chooseDecision(ctx context.Context, write *shard.Pending) (metadatapb.Decision, error) {
 	durable := &blobpb.Blob{Id: write.Blob.Id, Size: write.Blob.Size, Checksum: write.Blob.Checksum}
 	presences := r.probeCopies(ctx, write)
 	for position, probed := range write.Blob.Copies {
@@ -88,27 +88,27 @@ func (r *resolver) chooseVerdict(ctx context.Context, write *shard.Pending) (met
 	step := planResolution(presences)
 	switch {
 	case step == stepFinalize:
-		return metadatapb.Verdict_VERDICT_FINALIZE, nil
+		return metadatapb.Decision_DECISION_FINALIZE, nil
 	case step == stepAbort && write.Finalized:
 		// The version has been overwritten and collected, or is beyond repair.
-		return metadatapb.Verdict_VERDICT_END_REPAIR, nil
+		return metadatapb.Decision_DECISION_END_REPAIR, nil
 	case step == stepAbort && write.Restored:
 		return 0, errors.New("the check after the restore searches for moved copies")
 	case step == stepAbort:
-		return metadatapb.Verdict_VERDICT_ABORT, nil
+		return metadatapb.Decision_DECISION_ABORT, nil
 	case step == stepRetry:
 		return 0, errors.New("no node that answers has a copy")
 	}
 	err := r.replaceCopies(ctx, write, presences, durable)
 	switch isChanged := errors.Is(err, ErrBlobChanged); {
 	case err == nil:
-		return metadatapb.Verdict_VERDICT_FINALIZE, nil
+		return metadatapb.Decision_DECISION_FINALIZE, nil
 	case isChanged && write.Executed:
 		// The version has been overwritten, or repair has replaced the copy.
-		return metadatapb.Verdict_VERDICT_END_REPAIR, nil
+		return metadatapb.Decision_DECISION_END_REPAIR, nil
 	case !isChanged && !write.Finalized && slices.Contains(presences, blobpb.Presence_PRESENCE_ATTESTED):
 		// Both sites have had the bytes, so the version is as safe as one that was confirmed before the fault.
-		return metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED, nil
+		return metadatapb.Decision_DECISION_FINALIZE_UNVERIFIED, nil
 	}
 	return 0, err
 }

@@ -70,7 +70,7 @@ func (p *StagedPut) Wait(ctx context.Context) error {
 
 // Finalize requires that Wait has succeeded and that each named incarnation
 // has acknowledged its copy. The write is then confirmed. It does not block.
-func (p *StagedPut) Finalize() { p.queueResolution(metadatapb.Verdict_VERDICT_FINALIZE) }
+func (p *StagedPut) Finalize() { p.queueResolution(metadatapb.Decision_DECISION_FINALIZE) }
 
 // Abort gives up the staged record, which a replica may have finalized nevertheless. It does not
 // block. PutObject under the same ticket then applies the write, unless it has been finalized.
@@ -78,17 +78,17 @@ func (p *StagedPut) Abort() {
 	if p.batch != nil {
 		p.client.shards[p.id.Shard].mutations.leaveBatch(p.batch)
 	}
-	p.queueResolution(metadatapb.Verdict_VERDICT_ABORT)
+	p.queueResolution(metadatapb.Decision_DECISION_ABORT)
 }
 
-func (p *StagedPut) queueResolution(verdict metadatapb.Verdict) {
+func (p *StagedPut) queueResolution(decision metadatapb.Decision) {
 	queue := &p.client.shards[p.id.Shard].resolutions
 	var delay time.Duration
 	// Other staged writes in flight predict a next command. Without them, a delay would rarely save one.
 	if queue.stagedCount.Add(-1) > 0 {
 		delay = finalizationDelay
 	}
-	queue.add(delay, &metadatapb.Resolution{Writer: p.id.Writer, Sequence: p.id.Sequence, Verdict: verdict})
+	queue.add(delay, &metadatapb.Resolution{Writer: p.id.Writer, Sequence: p.id.Sequence, Decision: decision})
 }
 
 // resolutionQueue holds a writer's resolutions until its next command to the shard.

@@ -73,7 +73,7 @@ func (s *largeStore) abortStreams() {
 }
 
 // newStoreError reports that no node holds the blob. A node's Absent or Corrupt
-// describes its own disk, and must not reach the client as a verdict on the request.
+// describes its own disk, and must not reach the client as an error of the request.
 func newStoreError(cause error) error {
 	code := rpc.NotReady
 	if rpc.IsTransient(cause) {

@@ -498,7 +498,7 @@ func TestWriteWithOneCopyIsNotFinalized(t *testing.T) {
 	f.requireAbsent(f.west, "key")
 }
 
-// While westStore is silent, eastStore gives the same answer in both cases, so any verdict would be wrong in one.
+// While westStore is silent, eastStore gives the same answer in both cases, so any decision would be wrong in one.
 func TestSilentNodeDecidesAWriteThatARestartedNodeLacks(t *testing.T) {
 	for name, receivers := range map[string][]string{"confirmed": {eastStore, westStore}, "never stored": nil} {
 		t.Run(name, func(t *testing.T) {

@@ -8,7 +8,7 @@
 // There are no streams. Large transfers are pipelined calls with a window that
 // the caller bounds, which leaves flow control with the code that owns the memory.
 //
-// Liveness is judged by pings, which the peer's reader answers ahead of its
+// Liveness is determined by pings, which the peer's reader answers ahead of its
 // handlers, so a slow handler is never mistaken for a dead node.
 package rpc
 

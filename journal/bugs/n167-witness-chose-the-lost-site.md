@@ -18,7 +18,7 @@ Unreadable objects of 32, on real processes with eight shards:
 
 **Still open.** No safe rule covers both of the last two rows. Suppose that the stopped witness could rejoin with either site alone. The sites are cut from each other. It rejoins with
 one, and commits entries with it. It then returns on the disk of its stop, and reaches only the other site. Those three replicas are in the same state as after the loss
-of the first site, so they would elect a leader without the entries. `BUG_EITHER_SITE_SUFFICES` in `test/model/farewell.pml` finds such a run.
+of the first site, so they would elect a leader without the entries. `BUG_EITHER_SITE_SUFFICES` in `test/model/shutdown_record.pml` finds such a run.
 `site remove --force` recovers, and needs no `--accept-data-loss`.
 
 **Cost.** A witness's stop takes one more round trip, or 0.5 s while a voter of the first site is down.

@@ -6,7 +6,7 @@
 
 **Cause.** The [farewell](k27-restart-during-a-site-loss.md) was a one-way message, and the transport closed without writing its queues. One missing copy makes the next incarnation wait as after a crash.
 
-**Fix.** The farewell is a call. The stop waits for each recipient's reply, for up to three attempts and 2 s. A repeated farewell is as harmless as a late one, which `test/model/farewell.pml` now checks.
+**Fix.** The farewell is a call. The stop waits for each recipient's reply, for up to three attempts and 2 s. A repeated farewell is as harmless as a late one, which `test/model/shutdown_record.pml` now checks.
 
 **Cost.** A stop takes one more round trip, 0.2 s if a recipient is down, or 2 s if it is silent.
 

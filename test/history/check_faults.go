@@ -51,10 +51,10 @@ func (c *checker) checkFaults(withTiming bool) {
 	}
 	for index := 0; withTiming && index < len(c.Operations); index++ {
 		o := &c.Operations[index]
-		isExcused := func(fault Fault) bool {
+		explainsFailure := func(fault Fault) bool {
 			return o.Call <= fault.Recovered && o.Return >= fault.Begin && slices.Contains(fault.StoppedGateways, o.Gateway)
 		}
-		if o.isLateFailure() && !slices.ContainsFunc(c.Faults, isExcused) {
+		if o.isLateFailure() && !slices.ContainsFunc(c.Faults, explainsFailure) {
 			c.reportViolation(CheckTiming, "no answer within %v: %s", maxReplyTime, c.formatOperation(o))
 		}
 	}
@@ -65,7 +65,7 @@ func (o *Operation) isLateFailure() bool {
 	return o.Outcome == Unknown && !o.IsResent && o.Return-o.Call > maxReplyTime && !slices.Contains([]Kind{PutStreamed, UploadStep, Complete, Copy}, o.Kind)
 }
 
-// HasCoverage reports whether the traffic so far is enough for a verdict.
+// HasCoverage reports whether the traffic so far is enough for a result.
 func (r *Recorder) HasCoverage(withJobs bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

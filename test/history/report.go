@@ -61,8 +61,8 @@ func (h *History) writeOutages(output io.Writer) {
 	}
 }
 
-// WriteVerdict prints the first violations of each check, and a last line that starts with PASS or FAIL.
-func (h *History) WriteVerdict(output io.Writer, violations []Violation) {
+// WriteSummary prints the first violations of each check, and a last line that starts with PASS or FAIL.
+func (h *History) WriteSummary(output io.Writer, violations []Violation) {
 	counts := map[Check]int{}
 	for _, violation := range violations {
 		if counts[violation.Check]++; counts[violation.Check] <= maxPrintedViolations {
@@ -83,10 +83,10 @@ func (h *History) WriteVerdict(output io.Writer, violations []Violation) {
 	for _, job := range h.LargeJobs {
 		inputCount, retryCount = inputCount+job.Status.InputCount, retryCount+job.Status.RetryCount
 	}
-	verdict := "PASS"
+	result := "PASS"
 	if len(violations) > 0 {
-		verdict = fmt.Sprint("FAIL ", counts)
+		result = fmt.Sprint("FAIL ", counts)
 	}
 	fmt.Fprintf(output, "%s: seed %d, %d operations (%d answered), %d jobs (%d inputs, %d retries), %d recorded faults, %d final passes\n",
-		verdict, h.Seed, len(h.Operations), answeredCount, len(h.Jobs)+len(h.LargeJobs), inputCount, retryCount, len(h.Faults), len(h.Passes))
+		result, h.Seed, len(h.Operations), answeredCount, len(h.Jobs)+len(h.LargeJobs), inputCount, retryCount, len(h.Faults), len(h.Passes))
 }

@@ -80,10 +80,10 @@ inline apply_abort() {
   fi
 }
 
-inline apply_finalize(verdict) {
+inline apply_finalize(decision) {
   if
-  :: state == STAGED -> state = verdict; current_version = 1; advance_queue()
-  :: state == UNVERIFIED -> state = verdict
+  :: state == STAGED -> state = decision; current_version = 1; advance_queue()
+  :: state == UNVERIFIED -> state = decision
   :: else
   fi
 }

@@ -2,7 +2,7 @@
  * The rules for a rollback that no mark shows (internal/consensus/rollback.go).
  *
  * Five voters. The leader of term 1 has sent one entry. Any replica may restart any number of times, with or without
- * its disk, until a leader of term 2 is elected. Probes and elections are single steps; restarts.pml and farewell.pml have their detail.
+ * its disk, until a leader of term 2 is elected. Probes and elections are single steps; restarts.pml and shutdown_record.pml have their detail.
  *
  * Checked: a leader that lacks the committed entry starts with a gap nonce; a replica that knows of the commit keeps the
  * entry; the group halts only after a loss. Each BUG_ macro removes one safeguard, and must violate one of these.
@@ -16,12 +16,12 @@
 #define IS_MAJORITY(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1) + ((set) >> 4 & 1) >= 3)
 #define BEHIND_PROBE (probe_found_entry & ~has_entry)
 
-#if defined(BUG_UNVERIFIED_REPLICA_VOUCHES)
-#define VOUCHING (~BEHIND_PROBE)
-#elif defined(BUG_REPLICA_BEHIND_ITS_PROBE_VOUCHES)
-#define VOUCHING verified
+#if defined(BUG_UNVERIFIED_REPLICA_CONFIRMS)
+#define CONFIRMING (~BEHIND_PROBE)
+#elif defined(BUG_REPLICA_BEHIND_ITS_PROBE_CONFIRMS)
+#define CONFIRMING verified
 #else
-#define VOUCHING (verified & ~BEHIND_PROBE)
+#define CONFIRMING (verified & ~BEHIND_PROBE)
 #endif
 
 #if defined(BUG_NO_CONFLICT_CHECK)
@@ -67,8 +67,8 @@ active proctype cluster() {
 		:: chosen == 0 ->
 			restart_replica();
 			ASSIGN(isolated, node, true); ASSIGN(verified, node, false); ASSIGN(probe_found_entry, node, false)
-		/* A graceful restart whose farewell is returned. */
-#ifdef BUG_UNVERIFIED_REPLICA_SENDS_FAREWELL
+		/* A graceful restart whose shutdown record is returned. */
+#ifdef BUG_UNVERIFIED_REPLICA_SENDS_SHUTDOWN_RECORD
 		:: chosen == 0 && !HAS(isolated | BEHIND_PROBE, node) ->
 #else
 		:: chosen == 0 && HAS(verified & ~BEHIND_PROBE, node) ->
@@ -78,9 +78,9 @@ active proctype cluster() {
 		/* A first probe, or a further one that replaces its result. */
 		:: HAS(isolated | BEHIND_PROBE, node) && !HAS(chosen, node) && IS_MAJORITY(chosen) ->
 #ifdef BUG_FURTHER_PROBE_KEEPS_VERIFICATION
-			ASSIGN(verified, node, (HAS(verified, node) || IS_MAJORITY(chosen & VOUCHING)));
+			ASSIGN(verified, node, (HAS(verified, node) || IS_MAJORITY(chosen & CONFIRMING)));
 #else
-			ASSIGN(verified, node, IS_MAJORITY(chosen & VOUCHING));
+			ASSIGN(verified, node, IS_MAJORITY(chosen & CONFIRMING));
 #endif
 			ASSIGN(probe_found_entry, node, (chosen & has_entry) != 0); ASSIGN(isolated, node, false)
 		/* The chosen replicas elect a leader without the entry, whose log then reaches node. */

@@ -29,7 +29,7 @@ type Packet struct {
 	Envelopes []*Envelope            `protobuf:"bytes,1,rep,name=envelopes,proto3" json:"envelopes,omitempty"`
 	// The sender's credit.Budget.GetSpareRate.
 	SpareCreditRate int32 `protobuf:"zigzag32,50,opt,name=spare_credit_rate,json=spareCreditRate,proto3" json:"spare_credit_rate,omitempty"`
-	// The sender's recent ticks that were late, and its verdict on them. See slow_host.go.
+	// The sender's recent ticks that were late, and its evaluation of them. See slow_host.go.
 	LateTickCount uint32 `protobuf:"varint,12,opt,name=late_tick_count,json=lateTickCount,proto3" json:"late_tick_count,omitempty"`
 	IsSlow        bool   `protobuf:"varint,13,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -132,9 +132,9 @@ type Envelope struct {
 	RecoveryEpoch uint64 `protobuf:"varint,40,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	// The sender leads, and is not the only voter. It is set after a forced recovery only.
 	LeadsOtherVoters bool `protobuf:"varint,41,opt,name=leads_other_voters,json=leadsOtherVoters,proto3" json:"leads_other_voters,omitempty"`
-	// The sender has restarted, and too few running peers have vouched for its log. See rollback.go.
-	Unverified bool      `protobuf:"varint,42,opt,name=unverified,proto3" json:"unverified,omitempty"`
-	Farewell   *Farewell `protobuf:"bytes,43,opt,name=farewell,proto3" json:"farewell,omitempty"`
+	// The sender has restarted, and too few running peers have confirmed its log. See rollback.go.
+	Unverified     bool            `protobuf:"varint,42,opt,name=unverified,proto3" json:"unverified,omitempty"`
+	ShutdownRecord *ShutdownRecord `protobuf:"bytes,43,opt,name=shutdown_record,json=shutdownRecord,proto3" json:"shutdown_record,omitempty"`
 	// The sender's term. It holds no lease of an earlier one.
 	Term       uint64      `protobuf:"varint,20,opt,name=term,proto3" json:"term,omitempty"`
 	Notice     *Notice     `protobuf:"bytes,21,opt,name=notice,proto3" json:"notice,omitempty"`
@@ -323,9 +323,9 @@ func (x *Envelope) GetUnverified() bool {
 	return false
 }
 
-func (x *Envelope) GetFarewell() *Farewell {
+func (x *Envelope) GetShutdownRecord() *ShutdownRecord {
 	if x != nil {
-		return x.Farewell
+		return x.ShutdownRecord
 	}
 	return nil
 }
@@ -897,7 +897,7 @@ type ProbeReply struct {
 	MarkHolder string `protobuf:"bytes,12,opt,name=mark_holder,json=markHolder,proto3" json:"mark_holder,omitempty"`
 	HasLeader  bool   `protobuf:"varint,13,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	// That of the asker's predecessor, if the sender knows of no incarnation in between.
-	Farewell *Farewell `protobuf:"bytes,14,opt,name=farewell,proto3" json:"farewell,omitempty"`
+	ShutdownRecord *ShutdownRecord `protobuf:"bytes,14,opt,name=shutdown_record,json=shutdownRecord,proto3" json:"shutdown_record,omitempty"`
 	// The sender's log lacks entries that its own probe has found.
 	BehindProbe   bool `protobuf:"varint,15,opt,name=behind_probe,json=behindProbe,proto3" json:"behind_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1004,9 +1004,9 @@ func (x *ProbeReply) GetHasLeader() bool {
 	return false
 }
 
-func (x *ProbeReply) GetFarewell() *Farewell {
+func (x *ProbeReply) GetShutdownRecord() *ShutdownRecord {
 	if x != nil {
-		return x.Farewell
+		return x.ShutdownRecord
 	}
 	return nil
 }
@@ -1018,8 +1018,8 @@ func (x *ProbeReply) GetBehindProbe() bool {
 	return false
 }
 
-// Farewell is the final state of an incarnation that has stopped gracefully. See farewell.go.
-type Farewell struct {
+// ShutdownRecord is the final state of an incarnation that has stopped gracefully. See shutdown_record.go.
+type ShutdownRecord struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation     uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Term            uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
@@ -1031,20 +1031,20 @@ type Farewell struct {
 	sizeCache       protoimpl.SizeCache
 }
 
-func (x *Farewell) Reset() {
-	*x = Farewell{}
+func (x *ShutdownRecord) Reset() {
+	*x = ShutdownRecord{}
 	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Farewell) String() string {
+func (x *ShutdownRecord) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Farewell) ProtoMessage() {}
+func (*ShutdownRecord) ProtoMessage() {}
 
-func (x *Farewell) ProtoReflect() protoreflect.Message {
+func (x *ShutdownRecord) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1056,47 +1056,47 @@ func (x *Farewell) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Farewell.ProtoReflect.Descriptor instead.
-func (*Farewell) Descriptor() ([]byte, []int) {
+// Deprecated: Use ShutdownRecord.ProtoReflect.Descriptor instead.
+func (*ShutdownRecord) Descriptor() ([]byte, []int) {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
-func (x *Farewell) GetIncarnation() uint64 {
+func (x *ShutdownRecord) GetIncarnation() uint64 {
 	if x != nil {
 		return x.Incarnation
 	}
 	return 0
 }
 
-func (x *Farewell) GetTerm() uint64 {
+func (x *ShutdownRecord) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
 	return 0
 }
 
-func (x *Farewell) GetLastTerm() uint64 {
+func (x *ShutdownRecord) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
 	}
 	return 0
 }
 
-func (x *Farewell) GetLastIndex() uint64 {
+func (x *ShutdownRecord) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
 	}
 	return 0
 }
 
-func (x *Farewell) GetMembershipIndex() uint64 {
+func (x *ShutdownRecord) GetMembershipIndex() uint64 {
 	if x != nil {
 		return x.MembershipIndex
 	}
 	return 0
 }
 
-func (x *Farewell) GetRecipients() []uint32 {
+func (x *ShutdownRecord) GetRecipients() []uint32 {
 	if x != nil {
 		return x.Recipients
 	}
@@ -2175,7 +2175,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
 	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\x12&\n" +
 	"\x0flate_tick_count\x18\f \x01(\rR\rlateTickCount\x12\x17\n" +
-	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xe9\b\n" +
+	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xfc\b\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -2205,8 +2205,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x12leads_other_voters\x18) \x01(\bR\x10leadsOtherVoters\x12\x1e\n" +
 	"\n" +
 	"unverified\x18* \x01(\bR\n" +
-	"unverified\x126\n" +
-	"\bfarewell\x18+ \x01(\v2\x1a.mobula.consensus.FarewellR\bfarewell\x12\x12\n" +
+	"unverified\x12I\n" +
+	"\x0fshutdown_record\x18+ \x01(\v2 .mobula.consensus.ShutdownRecordR\x0eshutdownRecord\x12\x12\n" +
 	"\x04term\x18\x14 \x01(\x04R\x04term\x120\n" +
 	"\x06notice\x18\x15 \x01(\v2\x18.mobula.consensus.NoticeR\x06notice\x12=\n" +
 	"\vlease_offer\x18\x16 \x01(\v2\x1c.mobula.consensus.LeaseOfferR\n" +
@@ -2256,7 +2256,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bProposal\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1b\n" +
-	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xd4\x03\n" +
+	"\tall_sites\x18\x03 \x01(\bR\ballSites\"\xe7\x03\n" +
 	"\n" +
 	"ProbeReply\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
@@ -2274,10 +2274,10 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\vmark_holder\x18\f \x01(\tR\n" +
 	"markHolder\x12\x1d\n" +
 	"\n" +
-	"has_leader\x18\r \x01(\bR\thasLeader\x126\n" +
-	"\bfarewell\x18\x0e \x01(\v2\x1a.mobula.consensus.FarewellR\bfarewell\x12!\n" +
-	"\fbehind_probe\x18\x0f \x01(\bR\vbehindProbe\"\xc7\x01\n" +
-	"\bFarewell\x12 \n" +
+	"has_leader\x18\r \x01(\bR\thasLeader\x12I\n" +
+	"\x0fshutdown_record\x18\x0e \x01(\v2 .mobula.consensus.ShutdownRecordR\x0eshutdownRecord\x12!\n" +
+	"\fbehind_probe\x18\x0f \x01(\bR\vbehindProbe\"\xcd\x01\n" +
+	"\x0eShutdownRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
@@ -2398,7 +2398,7 @@ var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Entry)(nil),           // 7: mobula.consensus.Entry
 	(*Proposal)(nil),        // 8: mobula.consensus.Proposal
 	(*ProbeReply)(nil),      // 9: mobula.consensus.ProbeReply
-	(*Farewell)(nil),        // 10: mobula.consensus.Farewell
+	(*ShutdownRecord)(nil),  // 10: mobula.consensus.ShutdownRecord
 	(*Mark)(nil),            // 11: mobula.consensus.Mark
 	(*MarkReport)(nil),      // 12: mobula.consensus.MarkReport
 	(*MarkList)(nil),        // 13: mobula.consensus.MarkList
@@ -2421,7 +2421,7 @@ var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	8,  // 2: mobula.consensus.Envelope.proposals:type_name -> mobula.consensus.Proposal
 	9,  // 3: mobula.consensus.Envelope.probe_reply:type_name -> mobula.consensus.ProbeReply
 	14, // 4: mobula.consensus.Envelope.state_hash:type_name -> mobula.consensus.StateHash
-	10, // 5: mobula.consensus.Envelope.farewell:type_name -> mobula.consensus.Farewell
+	10, // 5: mobula.consensus.Envelope.shutdown_record:type_name -> mobula.consensus.ShutdownRecord
 	2,  // 6: mobula.consensus.Envelope.notice:type_name -> mobula.consensus.Notice
 	3,  // 7: mobula.consensus.Envelope.lease_offer:type_name -> mobula.consensus.LeaseOffer
 	4,  // 8: mobula.consensus.Envelope.lease_reply:type_name -> mobula.consensus.LeaseReply
@@ -2429,7 +2429,7 @@ var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	7,  // 10: mobula.consensus.Message.entries:type_name -> mobula.consensus.Entry
 	15, // 11: mobula.consensus.ProbeReply.membership:type_name -> mobula.consensus.Membership
 	11, // 12: mobula.consensus.ProbeReply.mark:type_name -> mobula.consensus.Mark
-	10, // 13: mobula.consensus.ProbeReply.farewell:type_name -> mobula.consensus.Farewell
+	10, // 13: mobula.consensus.ProbeReply.shutdown_record:type_name -> mobula.consensus.ShutdownRecord
 	11, // 14: mobula.consensus.Mark.later:type_name -> mobula.consensus.Mark
 	11, // 15: mobula.consensus.MarkReport.marks:type_name -> mobula.consensus.Mark
 	11, // 16: mobula.consensus.MarkList.marks:type_name -> mobula.consensus.Mark

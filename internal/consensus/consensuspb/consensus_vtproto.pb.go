@@ -129,8 +129,8 @@ func (m *Envelope) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe8
 	}
-	if m.Farewell != nil {
-		size, err := m.Farewell.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ShutdownRecord != nil {
+		size, err := m.ShutdownRecord.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -841,8 +841,8 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x78
 	}
-	if m.Farewell != nil {
-		size, err := m.Farewell.MarshalToSizedBufferVT(dAtA[:i])
+	if m.ShutdownRecord != nil {
+		size, err := m.ShutdownRecord.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
@@ -932,7 +932,7 @@ func (m *ProbeReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Farewell) MarshalVT() (dAtA []byte, err error) {
+func (m *ShutdownRecord) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -945,12 +945,12 @@ func (m *Farewell) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Farewell) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ShutdownRecord) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Farewell) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ShutdownRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -2048,8 +2048,8 @@ func (m *Envelope) SizeVT() (n int) {
 	if m.Unverified {
 		n += 3
 	}
-	if m.Farewell != nil {
-		l = m.Farewell.SizeVT()
+	if m.ShutdownRecord != nil {
+		l = m.ShutdownRecord.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.DefersReceiver {
@@ -2267,8 +2267,8 @@ func (m *ProbeReply) SizeVT() (n int) {
 	if m.HasLeader {
 		n += 2
 	}
-	if m.Farewell != nil {
-		l = m.Farewell.SizeVT()
+	if m.ShutdownRecord != nil {
+		l = m.ShutdownRecord.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BehindProbe {
@@ -2278,7 +2278,7 @@ func (m *ProbeReply) SizeVT() (n int) {
 	return n
 }
 
-func (m *Farewell) SizeVT() (n int) {
+func (m *ShutdownRecord) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3510,7 +3510,7 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.Unverified = bool(v != 0)
 		case 43:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Farewell", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShutdownRecord", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3537,10 +3537,10 @@ func (m *Envelope) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Farewell == nil {
-				m.Farewell = &Farewell{}
+			if m.ShutdownRecord == nil {
+				m.ShutdownRecord = &ShutdownRecord{}
 			}
-			if err := m.Farewell.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if err := m.ShutdownRecord.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4891,7 +4891,7 @@ func (m *ProbeReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.HasLeader = bool(v != 0)
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Farewell", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShutdownRecord", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -4918,10 +4918,10 @@ func (m *ProbeReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Farewell == nil {
-				m.Farewell = &Farewell{}
+			if m.ShutdownRecord == nil {
+				m.ShutdownRecord = &ShutdownRecord{}
 			}
-			if err := m.Farewell.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if err := m.ShutdownRecord.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -4967,11 +4967,11 @@ func (m *ProbeReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *Farewell) UnmarshalVT(dAtA []byte) error {
+func (m *ShutdownRecord) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *Farewell) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+func (m *ShutdownRecord) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -4998,10 +4998,10 @@ func (m *Farewell) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Farewell: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShutdownRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Farewell: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShutdownRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -8388,7 +8388,7 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			m.Unverified = bool(v != 0)
 		case 43:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Farewell", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShutdownRecord", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -8415,10 +8415,10 @@ func (m *Envelope) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Farewell == nil {
-				m.Farewell = &Farewell{}
+			if m.ShutdownRecord == nil {
+				m.ShutdownRecord = &ShutdownRecord{}
 			}
-			if err := m.Farewell.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if err := m.ShutdownRecord.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9764,7 +9764,7 @@ func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			m.HasLeader = bool(v != 0)
 		case 14:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Farewell", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShutdownRecord", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -9791,10 +9791,10 @@ func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Farewell == nil {
-				m.Farewell = &Farewell{}
+			if m.ShutdownRecord == nil {
+				m.ShutdownRecord = &ShutdownRecord{}
 			}
-			if err := m.Farewell.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+			if err := m.ShutdownRecord.unmarshalVTUnsafeDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9840,11 +9840,11 @@ func (m *ProbeReply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 	}
 	return nil
 }
-func (m *Farewell) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *ShutdownRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 	return m.unmarshalVTUnsafeDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
 
-func (m *Farewell) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
+func (m *ShutdownRecord) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 	dEpTh--
 	if dEpTh < 0 {
 		return protohelpers.ErrRecursionDepth
@@ -9871,10 +9871,10 @@ func (m *Farewell) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Farewell: wiretype end group for non-group")
+			return fmt.Errorf("proto: ShutdownRecord: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Farewell: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ShutdownRecord: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

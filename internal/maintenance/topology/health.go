@@ -37,7 +37,7 @@ func (f *findings) add(description, name string) {
 	}
 }
 
-// evaluateHealth sets the verdict, and the problems from the most to the least severe.
+// evaluateHealth sets Health, and the problems from the most to the least severe.
 func evaluateHealth(status *api.ClusterStatus, storageShortages ...string) {
 	var unavailable, readOnly, degraded findings
 	for _, name := range status.DivergedNodes {

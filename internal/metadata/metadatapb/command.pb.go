@@ -24,59 +24,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type Verdict int32
+type Decision int32
 
 const (
 	// Every copy in the record is durable.
-	Verdict_VERDICT_FINALIZE Verdict = 0
+	Decision_DECISION_FINALIZE Decision = 0
 	// The write has not been confirmed as staged, and never will be.
-	Verdict_VERDICT_ABORT Verdict = 1
-	// Some copy is durable, and the write may have been confirmed. VERDICT_FINALIZE follows the repair.
-	Verdict_VERDICT_FINALIZE_UNVERIFIED Verdict = 2
+	Decision_DECISION_ABORT Decision = 1
+	// Some copy is durable, and the write may have been confirmed. DECISION_FINALIZE follows the repair.
+	Decision_DECISION_FINALIZE_UNVERIFIED Decision = 2
 	// An unverified write has nothing left to repair. Its writer still cannot confirm it unstaged.
-	Verdict_VERDICT_END_REPAIR Verdict = 3
+	Decision_DECISION_END_REPAIR Decision = 3
 )
 
-// Enum value maps for Verdict.
+// Enum value maps for Decision.
 var (
-	Verdict_name = map[int32]string{
-		0: "VERDICT_FINALIZE",
-		1: "VERDICT_ABORT",
-		2: "VERDICT_FINALIZE_UNVERIFIED",
-		3: "VERDICT_END_REPAIR",
+	Decision_name = map[int32]string{
+		0: "DECISION_FINALIZE",
+		1: "DECISION_ABORT",
+		2: "DECISION_FINALIZE_UNVERIFIED",
+		3: "DECISION_END_REPAIR",
 	}
-	Verdict_value = map[string]int32{
-		"VERDICT_FINALIZE":            0,
-		"VERDICT_ABORT":               1,
-		"VERDICT_FINALIZE_UNVERIFIED": 2,
-		"VERDICT_END_REPAIR":          3,
+	Decision_value = map[string]int32{
+		"DECISION_FINALIZE":            0,
+		"DECISION_ABORT":               1,
+		"DECISION_FINALIZE_UNVERIFIED": 2,
+		"DECISION_END_REPAIR":          3,
 	}
 )
 
-func (x Verdict) Enum() *Verdict {
-	p := new(Verdict)
+func (x Decision) Enum() *Decision {
+	p := new(Decision)
 	*p = x
 	return p
 }
 
-func (x Verdict) String() string {
+func (x Decision) String() string {
 	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
 }
 
-func (Verdict) Descriptor() protoreflect.EnumDescriptor {
+func (Decision) Descriptor() protoreflect.EnumDescriptor {
 	return file_internal_metadata_metadatapb_command_proto_enumTypes[0].Descriptor()
 }
 
-func (Verdict) Type() protoreflect.EnumType {
+func (Decision) Type() protoreflect.EnumType {
 	return &file_internal_metadata_metadatapb_command_proto_enumTypes[0]
 }
 
-func (x Verdict) Number() protoreflect.EnumNumber {
+func (x Decision) Number() protoreflect.EnumNumber {
 	return protoreflect.EnumNumber(x)
 }
 
-// Deprecated: Use Verdict.Descriptor instead.
-func (Verdict) EnumDescriptor() ([]byte, []int) {
+// Deprecated: Use Decision.Descriptor instead.
+func (Decision) EnumDescriptor() ([]byte, []int) {
 	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{0}
 }
 
@@ -714,7 +714,7 @@ type Resolution struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Writer   uint64                 `protobuf:"fixed64,1,opt,name=writer,proto3" json:"writer,omitempty"`
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Verdict  Verdict                `protobuf:"varint,3,opt,name=verdict,proto3,enum=mobula.metadata.Verdict" json:"verdict,omitempty"`
+	Decision Decision               `protobuf:"varint,3,opt,name=decision,proto3,enum=mobula.metadata.Decision" json:"decision,omitempty"`
 	// The copies that a resolver has probed. Its abort is void unless the record still has all of
 	// them: a replaced copy may have been collected, so that its absence proves nothing.
 	Probed        []*blobpb.Copy `protobuf:"bytes,4,rep,name=probed,proto3" json:"probed,omitempty"`
@@ -766,11 +766,11 @@ func (x *Resolution) GetSequence() uint64 {
 	return 0
 }
 
-func (x *Resolution) GetVerdict() Verdict {
+func (x *Resolution) GetDecision() Decision {
 	if x != nil {
-		return x.Verdict
+		return x.Decision
 	}
-	return Verdict_VERDICT_FINALIZE
+	return Decision_DECISION_FINALIZE
 }
 
 func (x *Resolution) GetProbed() []*blobpb.Copy {
@@ -3868,12 +3868,12 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12,\n" +
 	"\x12checks_any_success\x18\x02 \x01(\bR\x10checksAnySuccess\" \n" +
 	"\fAdmitAttempt\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\"\x9f\x01\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\"\xa2\x01\n" +
 	"\n" +
 	"Resolution\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
-	"\averdict\x18\x03 \x01(\x0e2\x18.mobula.metadata.VerdictR\averdict\x12)\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
+	"\bdecision\x18\x03 \x01(\x0e2\x19.mobula.metadata.DecisionR\bdecision\x12)\n" +
 	"\x06probed\x18\x04 \x03(\v2\x11.mobula.blob.CopyR\x06probed\"\x81\x01\n" +
 	"\bProgress\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x12\n" +
@@ -4126,12 +4126,12 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bclock_id\x18\x04 \x01(\x06R\aclockId\x12%\n" +
 	"\x0econfirmed_term\x18\x0e \x01(\x04R\rconfirmedTerm\x12'\n" +
 	"\x0fconfirmed_index\x18\x0f \x01(\x04R\x0econfirmedIndex\x12'\n" +
-	"\x0fconfirmed_nonce\x18\r \x01(\x06R\x0econfirmedNonce*k\n" +
-	"\aVerdict\x12\x14\n" +
-	"\x10VERDICT_FINALIZE\x10\x00\x12\x11\n" +
-	"\rVERDICT_ABORT\x10\x01\x12\x1f\n" +
-	"\x1bVERDICT_FINALIZE_UNVERIFIED\x10\x02\x12\x16\n" +
-	"\x12VERDICT_END_REPAIR\x10\x03*\xbe\x06\n" +
+	"\x0fconfirmed_nonce\x18\r \x01(\x06R\x0econfirmedNonce*p\n" +
+	"\bDecision\x12\x15\n" +
+	"\x11DECISION_FINALIZE\x10\x00\x12\x12\n" +
+	"\x0eDECISION_ABORT\x10\x01\x12 \n" +
+	"\x1cDECISION_FINALIZE_UNVERIFIED\x10\x02\x12\x17\n" +
+	"\x13DECISION_END_REPAIR\x10\x03*\xbe\x06\n" +
 	"\x04Code\x12\v\n" +
 	"\aCODE_OK\x10\x00\x12\x10\n" +
 	"\fCODE_INVALID\x10\x01\x12\x15\n" +
@@ -4186,7 +4186,7 @@ func file_internal_metadata_metadatapb_command_proto_rawDescGZIP() []byte {
 var file_internal_metadata_metadatapb_command_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_metadata_metadatapb_command_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_internal_metadata_metadatapb_command_proto_goTypes = []any{
-	(Verdict)(0),                // 0: mobula.metadata.Verdict
+	(Decision)(0),               // 0: mobula.metadata.Decision
 	(Code)(0),                   // 1: mobula.metadata.Code
 	(*Command)(nil),             // 2: mobula.metadata.Command
 	(*ClockReading)(nil),        // 3: mobula.metadata.ClockReading
@@ -4254,7 +4254,7 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	8,  // 1: mobula.metadata.Command.resolutions:type_name -> mobula.metadata.Resolution
 	3,  // 2: mobula.metadata.Command.clock:type_name -> mobula.metadata.ClockReading
 	5,  // 3: mobula.metadata.Attempt.unidentified:type_name -> mobula.metadata.UnidentifiedRequest
-	0,  // 4: mobula.metadata.Resolution.verdict:type_name -> mobula.metadata.Verdict
+	0,  // 4: mobula.metadata.Resolution.decision:type_name -> mobula.metadata.Decision
 	42, // 5: mobula.metadata.Resolution.probed:type_name -> mobula.blob.Copy
 	43, // 6: mobula.metadata.Mutation.bucket:type_name -> mobula.metadata.BucketRef
 	11, // 7: mobula.metadata.Mutation.put_object:type_name -> mobula.metadata.PutObject

@@ -482,8 +482,8 @@ func (m *Resolution) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x22
 		}
 	}
-	if m.Verdict != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Verdict))
+	if m.Decision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Decision))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -3878,8 +3878,8 @@ func (m *Resolution) SizeVT() (n int) {
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
-	if m.Verdict != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Verdict))
+	if m.Decision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Decision))
 	}
 	if len(m.Probed) > 0 {
 		for _, e := range m.Probed {
@@ -6322,9 +6322,9 @@ func (m *Resolution) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Verdict", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Decision", wireType)
 			}
-			m.Verdict = 0
+			m.Decision = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6334,7 +6334,7 @@ func (m *Resolution) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Verdict |= Verdict(b&0x7F) << shift
+				m.Decision |= Decision(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14938,9 +14938,9 @@ func (m *Resolution) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Verdict", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Decision", wireType)
 			}
-			m.Verdict = 0
+			m.Decision = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14950,7 +14950,7 @@ func (m *Resolution) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Verdict |= Verdict(b&0x7F) << shift
+				m.Decision |= Decision(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

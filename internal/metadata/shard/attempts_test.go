@@ -69,8 +69,8 @@ func (f *attemptFixture) sendDeletion(attempt *metadatapb.Attempt) metadatapb.Co
 	return f.sendMutation(attempt, &metadatapb.Mutation{Operation: deletion}).GetCode()
 }
 
-func (f *attemptFixture) resolveStaged(sequence uint64, verdict metadatapb.Verdict) {
-	f.sendCommand(&metadatapb.Command{Resolutions: []*metadatapb.Resolution{{Writer: testWriter, Sequence: sequence, Verdict: verdict}}})
+func (f *attemptFixture) resolveStaged(sequence uint64, decision metadatapb.Decision) {
+	f.sendCommand(&metadatapb.Command{Resolutions: []*metadatapb.Resolution{{Writer: testWriter, Sequence: sequence, Decision: decision}}})
 }
 
 func (f *attemptFixture) getCurrentSequence() uint64 {
@@ -98,26 +98,26 @@ func TestLateAttemptIsVoidButItsFinalizationIsNot(t *testing.T) {
 	f.setClock(0, startUnixS)
 	require.Equal(t, metadatapb.Code_CODE_LATE, f.sendPut(&metadatapb.Attempt{DeadlineMs: 2000}, 1, 1))
 	require.Equal(t, metadatapb.Code_CODE_LATE, f.sendPut(&metadatapb.Attempt{DeadlineMs: 2000}))
-	f.resolveStaged(1, metadatapb.Verdict_VERDICT_FINALIZE)
+	f.resolveStaged(1, metadatapb.Decision_DECISION_FINALIZE)
 	require.EqualValues(t, 1, f.getCurrentSequence())
 }
 
 func TestRetryExecutesAfterStagedAttempt(t *testing.T) {
-	for verdict, expected := range map[metadatapb.Verdict]struct {
+	for decision, expected := range map[metadatapb.Decision]struct {
 		sequence   uint64
 		fenceCount int
 	}{
-		metadatapb.Verdict_VERDICT_FINALIZE:            {1, 1},
-		metadatapb.Verdict_VERDICT_ABORT:               {3, 1},
-		metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED: {1, 0},
+		metadatapb.Decision_DECISION_FINALIZE:            {1, 1},
+		metadatapb.Decision_DECISION_ABORT:               {3, 1},
+		metadatapb.Decision_DECISION_FINALIZE_UNVERIFIED: {1, 0},
 	} {
 		f := newAttemptFixture(t)
 		require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1), 1, 1))
 		require.Equal(t, metadatapb.Code_CODE_ATTEMPT_VOID, f.sendMutation(newAttempt(2), newRefusal()).GetCode())
 		require.Equal(t, metadatapb.Code_CODE_DEFERRED, f.sendPut(newAttempt(3)))
-		f.resolveStaged(1, verdict)
-		require.Equal(t, expected.sequence, f.getCurrentSequence(), verdict)
-		require.Len(t, f.dumpRows(tablePeriodFence, tableFenceExpiry), expected.fenceCount, verdict)
+		f.resolveStaged(1, decision)
+		require.Equal(t, expected.sequence, f.getCurrentSequence(), decision)
+		require.Len(t, f.dumpRows(tablePeriodFence, tableFenceExpiry), expected.fenceCount, decision)
 	}
 }
 
@@ -167,9 +167,9 @@ func TestAttemptIsNotStagedBehindItsQueuedRetry(t *testing.T) {
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
 	require.Equal(t, metadatapb.Code_CODE_DEFERRED, f.sendPut(newAttempt(2)))
 	f.sendPut(newAttempt(1), 1, 1)
-	f.resolveStaged(1, metadatapb.Verdict_VERDICT_FINALIZE)
+	f.resolveStaged(1, metadatapb.Decision_DECISION_FINALIZE)
 	require.EqualValues(t, 2, f.getCurrentSequence())
-	f.resolveStaged(3, metadatapb.Verdict_VERDICT_FINALIZE)
+	f.resolveStaged(3, metadatapb.Decision_DECISION_FINALIZE)
 	require.EqualValues(t, 2, f.getCurrentSequence())
 }
 
@@ -207,7 +207,7 @@ func TestVersion2StagesAnOverwriteAndFencesNoVersion(t *testing.T) {
 	f := newFixtureOfVersion(t, format.Version2)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1)))
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1), 1, 1))
-	f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
+	f.resolveStaged(2, metadatapb.Decision_DECISION_FINALIZE)
 	require.EqualValues(t, 2, f.getCurrentSequence())
 	require.Empty(t, f.dumpRows(tablePeriodFence, tableFenceExpiry))
 }
@@ -220,8 +220,8 @@ func TestAbortKeepsThePredecessorOfAnOverwriteStagedByVersion2(t *testing.T) {
 	require.NoError(t, PrepareBackup(testShard, f.batch, &metadatapb.Backup{}, nil))
 	f.restartMachine()
 	require.Len(t, f.dumpRows(tablePending, tablePending), 1)
-	f.resolveStaged(2, metadatapb.Verdict_VERDICT_ABORT)
-	f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
+	f.resolveStaged(2, metadatapb.Decision_DECISION_ABORT)
+	f.resolveStaged(2, metadatapb.Decision_DECISION_FINALIZE)
 	require.EqualValues(t, 1, f.getCurrentSequence())
 	require.Empty(t, f.dumpRows(tablePending, tablePending))
 	require.Empty(t, f.listGarbage())
@@ -249,10 +249,10 @@ func TestProbeDoesNotAbortARestoredOverwrite(t *testing.T) {
 		f, stored := restoreStagedOverwrite(t, versioning)
 		// Both copies have moved since the backup, so the resolver finds none.
 		f.sendCommand(&metadatapb.Command{Resolutions: []*metadatapb.Resolution{
-			{Writer: testWriter, Sequence: 2, Verdict: metadatapb.Verdict_VERDICT_ABORT, Probed: stored.Copies},
+			{Writer: testWriter, Sequence: 2, Decision: metadatapb.Decision_DECISION_ABORT, Probed: stored.Copies},
 		}})
 		require.Empty(t, f.listGarbage())
-		f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
+		f.resolveStaged(2, metadatapb.Decision_DECISION_FINALIZE)
 		require.EqualValues(t, 2, f.getCurrentSequence())
 	}
 }
@@ -264,7 +264,7 @@ func TestCheckAbortsARestoredOverwriteOnlyIfItHasSearchedForEveryCopy(t *testing
 		change := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_AbortRestoredWrite{AbortRestoredWrite: stored}}
 		abort := &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeRecovery{ChangeRecovery: change}}
 		f.sendCommand(newCommand(t, 3, abort))
-		f.resolveStaged(2, metadatapb.Verdict_VERDICT_FINALIZE)
+		f.resolveStaged(2, metadatapb.Decision_DECISION_FINALIZE)
 		require.Equal(t, expectedSequence, f.getCurrentSequence())
 	}
 }
@@ -293,7 +293,7 @@ func TestRestoreFromAnOldReplicaFinalizesAStagedWrite(t *testing.T) {
 	f := newAttemptFixture(t)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil, 1, 1))
 	f.sendCommand(&metadatapb.Command{Restored: true})
-	f.resolveStaged(1, metadatapb.Verdict_VERDICT_ABORT)
+	f.resolveStaged(1, metadatapb.Decision_DECISION_ABORT)
 	require.EqualValues(t, 1, f.getCurrentSequence())
 }
 
@@ -303,7 +303,7 @@ func TestRestoreFinalizesAStagedWrite(t *testing.T) {
 	require.NoError(t, PrepareBackup(testShard, f.batch, &metadatapb.Backup{}, nil))
 	f.restartMachine()
 	// A node that has been drained since the backup refuses the copy.
-	f.resolveStaged(1, metadatapb.Verdict_VERDICT_ABORT)
+	f.resolveStaged(1, metadatapb.Decision_DECISION_ABORT)
 	require.EqualValues(t, 1, f.getCurrentSequence())
 }
 
@@ -323,7 +323,7 @@ func TestDuplicateOfAnAttemptIsNotStaged(t *testing.T) {
 	f := newAttemptFixture(t)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1), 1, 1))
 	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(newAttempt(1), 1, 1), "behind the pending one")
-	f.resolveStaged(1, metadatapb.Verdict_VERDICT_FINALIZE)
+	f.resolveStaged(1, metadatapb.Decision_DECISION_FINALIZE)
 	require.Equal(t, metadatapb.Code_CODE_STAGING_ABORTED, f.sendPut(newAttempt(1), 1, 1), "over its version")
 }
 

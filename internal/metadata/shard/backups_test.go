@@ -176,7 +176,7 @@ func TestRestoreAbortsTheStagedWritesThatTheShardAborted(t *testing.T) {
 	}
 	require.Len(t, live.scanTable(metadatapb.Table_TABLE_RECOVERY)[0].Recovery.Backups[0].UndecidedWrites, 2)
 	live.applyCommand(live.index+1, &metadatapb.Command{Version: FormatVersion, Resolutions: []*metadatapb.Resolution{
-		{Writer: testWriter, Sequence: 1, Verdict: metadatapb.Verdict_VERDICT_ABORT}, {Writer: testWriter, Sequence: 2},
+		{Writer: testWriter, Sequence: 1, Decision: metadatapb.Decision_DECISION_ABORT}, {Writer: testWriter, Sequence: 2},
 	}})
 	outcomes := live.scanTable(metadatapb.Table_TABLE_RECOVERY)[0].Recovery.Backups[0]
 	require.NoError(t, PrepareBackup(testShard, restored.batch, outcomes, nil))

@@ -56,7 +56,7 @@ func TestNoMutationRemovesALockedNullVersion(t *testing.T) {
 			mutation := newPut(f.sequence+1, "key")
 			mutation.GetPutObject().Incarnations = make([]uint64, len(mutation.GetPutObject().Object.Blob.Copies))
 			f.sendToBucket(state, mutation)
-			f.resolveStaged(f.sequence, metadatapb.Verdict_VERDICT_FINALIZE)
+			f.resolveStaged(f.sequence, metadatapb.Decision_DECISION_FINALIZE)
 		},
 		"delete": func(f *attemptFixture, state clusterpb.Versioning) {
 			f.sendToBucket(state, newDeletion(&metadatapb.DeleteObject{}))
@@ -175,7 +175,7 @@ func TestLockFenceWaitsForAStagedLockAndRefusesLaterOnes(t *testing.T) {
 	stagedSequence := f.sequence
 	assert.Equal(t, metadatapb.Code_CODE_LOCKS_PENDING, addFence(1))
 	assert.Equal(t, metadatapb.Code_CODE_LOCKS_FENCED, sendLockedPut())
-	f.resolveStaged(stagedSequence, metadatapb.Verdict_VERDICT_FINALIZE)
+	f.resolveStaged(stagedSequence, metadatapb.Decision_DECISION_FINALIZE)
 	assert.Equal(t, metadatapb.Code_CODE_OK, addFence(1))
 
 	addFence(2)

@@ -55,7 +55,7 @@ func (m *model) redeliverStaged(id writeID, mutation *metadatapb.Mutation) (code
 	case state == stagingAborted:
 		return metadatapb.Code_CODE_STAGING_ABORTED, isStaged(mutation)
 	case state == stagingUndecided && !isStaged(mutation):
-		m.resolveStaged(&metadatapb.Resolution{Writer: id.writer, Sequence: id.sequence, Verdict: metadatapb.Verdict_VERDICT_ABORT})
+		m.resolveStaged(&metadatapb.Resolution{Writer: id.writer, Sequence: id.sequence, Decision: metadatapb.Decision_DECISION_ABORT})
 		return 0, false
 	case state == stagingUndecided && m.findStaged(id).isHeld:
 		return metadatapb.Code_CODE_DEFERRED, true
@@ -107,16 +107,16 @@ func (m *model) resolveStaged(resolution *metadatapb.Resolution) {
 	id := writeID{resolution.Writer, resolution.Sequence}
 	state, write := m.stagings[id], m.findStaged(id)
 	_, isDecided := m.decided[id]
-	switch isAbort := resolution.Verdict == metadatapb.Verdict_VERDICT_ABORT; {
+	switch isAbort := resolution.Decision == metadatapb.Decision_DECISION_ABORT; {
 	case isAbort && state == stagingUndecided && len(resolution.Probed) > 0 && !slices.Contains(m.copies[id], convertCopy(resolution.Probed[0])):
 	case isAbort && state == stagingUndecided:
 		m.stagings[id], m.pending = stagingAborted, deleteElement(m.pending, write)
 	case isAbort && state == stagingNone && !isDecided && !m.isWaiting(id):
 		m.stagings[id] = stagingAborted
-	case resolution.Verdict == metadatapb.Verdict_VERDICT_END_REPAIR && state == stagingUnverified:
+	case resolution.Decision == metadatapb.Decision_DECISION_END_REPAIR && state == stagingUnverified:
 		m.stagings[id] = stagingRepairEnded
-	case isAbort || resolution.Verdict == metadatapb.Verdict_VERDICT_END_REPAIR || state == stagingUndecided && write.isHeld:
-	case resolution.Verdict == metadatapb.Verdict_VERDICT_FINALIZE && (state == stagingUndecided || state == stagingUnverified):
+	case isAbort || resolution.Decision == metadatapb.Decision_DECISION_END_REPAIR || state == stagingUndecided && write.isHeld:
+	case resolution.Decision == metadatapb.Decision_DECISION_FINALIZE && (state == stagingUndecided || state == stagingUnverified):
 		m.stagings[id] = stagingFinalized
 	case state == stagingUndecided:
 		m.stagings[id] = stagingUnverified
@@ -176,14 +176,14 @@ func (m *model) listStagedCopies() map[copyID]bool {
 	return staged
 }
 
-// sendResolution sends any verdict on a pending write, or the writer's abort of a write that may be in the network.
+// sendResolution sends any decision on a pending write, or the writer's abort of a write that may be in the network.
 func (s *simulation) sendResolution(writer *simulatedWriter) {
-	resolution := &metadatapb.Resolution{Verdict: metadatapb.Verdict_VERDICT_ABORT}
+	resolution := &metadatapb.Resolution{Decision: metadatapb.Decision_DECISION_ABORT}
 	if pending := s.steady.machine.pending.writes; len(pending) > 0 && s.random.IntN(8) > 0 {
 		write := chooseItem(s, pending).Mutation
-		resolution.Writer, resolution.Sequence, resolution.Verdict = write.Writer, write.Sequence, chooseItem(s, []metadatapb.Verdict{
-			metadatapb.Verdict_VERDICT_FINALIZE, metadatapb.Verdict_VERDICT_FINALIZE, metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED,
-			metadatapb.Verdict_VERDICT_ABORT, metadatapb.Verdict_VERDICT_END_REPAIR,
+		resolution.Writer, resolution.Sequence, resolution.Decision = write.Writer, write.Sequence, chooseItem(s, []metadatapb.Decision{
+			metadatapb.Decision_DECISION_FINALIZE, metadatapb.Decision_DECISION_FINALIZE, metadatapb.Decision_DECISION_FINALIZE_UNVERIFIED,
+			metadatapb.Decision_DECISION_ABORT, metadatapb.Decision_DECISION_END_REPAIR,
 		})
 		if isStaged(write) {
 			resolution.Probed = newObject(write.Writer, write.Sequence, "").Blob.Copies[:1]

@@ -106,13 +106,13 @@ func (m *Machine) resolveRestoredWrites(backup *metadatapb.Backup) {
 		case !isStaged(write.Mutation) || write.Finalized:
 			continue
 		case write.Index == 0 || isAborted[write.getID()]: // A held write has not been confirmed.
-			resolution.Verdict = metadatapb.Verdict_VERDICT_ABORT
+			resolution.Decision = metadatapb.Decision_DECISION_ABORT
 		case isUndecided[write.getID()] || backup == nil && m.isOverwrite(write):
 			write.Restored = m.HasVersion(format.Version4)
 			m.pending.markChanged(write)
 			continue
 		default:
-			resolution.Verdict = metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED
+			resolution.Decision = metadatapb.Decision_DECISION_FINALIZE_UNVERIFIED
 		}
 		m.resolveStaged(resolution)
 	}

@@ -90,25 +90,25 @@ func (m *Machine) releaseHeldWrites() {
 // resolveStaged is idempotent. It ignores the finalization of a held write, which nobody has confirmed.
 func (m *Machine) resolveStaged(resolution *metadatapb.Resolution) {
 	write := m.pending.findStaged(resolution.Writer, resolution.Sequence)
-	switch verdict := resolution.Verdict; {
+	switch decision := resolution.Decision; {
 	case write == nil:
 		// A writer's abort can overtake its staged write.
 		writer := m.getWriter(resolution.Writer, false)
 		position, open := findSequence(writer, resolution.Sequence)
-		if verdict == metadatapb.Verdict_VERDICT_ABORT && open && writer.States[position] == sequenceUndecided {
+		if decision == metadatapb.Decision_DECISION_ABORT && open && writer.States[position] == sequenceUndecided {
 			m.getWriter(resolution.Writer, true).States[position] = sequenceAborted
 		}
-	case verdict == metadatapb.Verdict_VERDICT_ABORT && !write.Finalized:
+	case decision == metadatapb.Decision_DECISION_ABORT && !write.Finalized:
 		isProbeOutdated := write.Restored && len(resolution.Probed) > 0
 		if !isProbeOutdated && hasAllCopies(m.getNewCopies(write.Mutation), resolution.Probed) {
 			m.abortStaged(write)
 		}
 	case write.Index == 0:
-	case verdict == metadatapb.Verdict_VERDICT_FINALIZE && (!write.Finalized || write.Unverified):
+	case decision == metadatapb.Decision_DECISION_FINALIZE && (!write.Finalized || write.Unverified):
 		m.finalizeStaged(write, sequenceSucceeded, false)
-	case verdict == metadatapb.Verdict_VERDICT_FINALIZE_UNVERIFIED && !write.Finalized:
+	case decision == metadatapb.Decision_DECISION_FINALIZE_UNVERIFIED && !write.Finalized:
 		m.finalizeStaged(write, sequenceUnverified, true)
-	case verdict == metadatapb.Verdict_VERDICT_END_REPAIR && write.Unverified:
+	case decision == metadatapb.Decision_DECISION_END_REPAIR && write.Unverified:
 		m.finalizeStaged(write, sequenceUnverified, false)
 	}
 }

@@ -62,7 +62,7 @@ func runSeed(t *testing.T, options Options, seed uint64) {
 	runInBubble(t, func(t *testing.T) { h, result, err = RecordHistory(t.Context(), options, seed, directory, t.Output()) })
 	require.NoError(t, err)
 	result.Violations = h.FindViolations(history.Options{WithJobs: true, WithTiming: true})
-	h.WriteVerdict(t.Output(), result.Violations)
+	h.WriteSummary(t.Output(), result.Violations)
 	if *printsResults {
 		require.NoError(t, json.NewEncoder(os.Stdout).Encode(result))
 	}

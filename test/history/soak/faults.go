@@ -108,7 +108,7 @@ func (r *run) restoreNodes(targets ...string) error {
 	return errors.Join(r.cluster.Resume(targets...), r.cluster.Start(r.ctx, targets...))
 }
 
-// noteTargets adds nodes, sites or links to the fault's description, and excuses their gateways.
+// noteTargets adds nodes, sites or links to the fault's description, and exempts their gateways from the checks.
 func (r *run) noteTargets(targets ...string) {
 	r.fault.Description += fmt.Sprint(" ", targets)
 	for _, node := range r.nodes {

@@ -36,7 +36,7 @@ func requirePromises(t *testing.T, faults ...string) {
 	h, err := Run(t.Context(), config)
 	require.NoError(t, err)
 	violations := h.FindViolations(history.Options{WithJobs: true})
-	h.WriteVerdict(t.Output(), violations)
+	h.WriteSummary(t.Output(), violations)
 	if len(violations) > 0 {
 		require.NoError(t, h.WriteFile(filepath.Join(directory, "history.json.gz")))
 		t.Fatalf("%d violations; the history and the logs are in %s", len(violations), directory)

@@ -41,7 +41,7 @@ func main() {
 func checkHistory(h *history.History, options history.Options) error {
 	h.WriteCounts(os.Stdout)
 	violations := h.FindViolations(options)
-	h.WriteVerdict(os.Stdout, violations)
+	h.WriteSummary(os.Stdout, violations)
 	if len(violations) > 0 {
 		return errViolation
 	}

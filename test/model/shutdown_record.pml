@@ -1,10 +1,10 @@
 /*
- * The farewell of a graceful stop (internal/consensus/farewell.go), which extends the restart rule of restarts.pml.
+ * The shutdown record of a graceful stop (internal/consensus/shutdown_record.go), which extends the restart rule of restarts.pml.
  *
  * Five voters: 0 and 1 in one data site, 2 and 3 in the other, and SUBJECT. The leader of term 1 has sent one entry, which any replica
  * may sync at any later time. A replica without it may instead vote in term 2 for a candidate without it. SUBJECT stops or crashes
- * twice, and its disk loses everything each time. Its farewell names either pair, and may be lost, delayed or repeated.
- * A data site's replica is the same case: its pair is its site's other voter and the witness. A recipient may forget the farewell.
+ * twice, and its disk loses everything each time. Its shutdown record names either pair, and may be lost, delayed or repeated.
+ * A data site's replica is the same case: its pair is its site's other voter and the witness. A recipient may forget the shutdown record.
  * Responses in flight and the restart of a probed peer are in restarts.pml.
  *
  * Invariant: no later leader lacks a committed entry. Each BUG_ macro removes one safeguard, and must violate it.
@@ -34,18 +34,18 @@
 /* Sets of replicas. Acknowledgements and votes stay counted after their sender has forgotten them only if they were a majority. */
 byte has_entry = 1, in_second_term, acknowledgements, votes, probed;
 bool is_isolated, probe_found_entry, committed, entry_lost;
-/* Incarnations of SUBJECT are numbered from 1, and these arrays describe their farewells. */
+/* Incarnations of SUBJECT are numbered from 1, and these arrays describe their shutdown records. */
 byte incarnation = 1, recipients[INCARNATIONS], undelivered[INCARNATIONS], returned_by[INCARNATIONS];
-bool farewell_has_entry[INCARNATIONS], farewell_in_second_term[INCARNATIONS];
-/* Incarnations for each peer: the latest that it knows, the sender of the farewell that it holds, and that one's successor. */
+bool shutdown_record_has_entry[INCARNATIONS], shutdown_record_in_second_term[INCARNATIONS];
+/* Incarnations for each peer: the latest that it knows, the sender of the shutdown record that it holds, and that one's successor. */
 byte known[4], held[4], successor[4];
 byte i;
 
-inline receive_farewell(node, sender) {
+inline receive_shutdown_record(node, sender) {
 	HAS(undelivered[sender], node) ->
 	if :: undelivered[sender] = undelivered[sender] & ~BIT(node) :: skip fi;
 	if
-#ifndef BUG_LATE_FAREWELL_IS_KEPT
+#ifndef BUG_LATE_SHUTDOWN_RECORD_IS_KEPT
 	:: known[node] > sender
 #endif
 	:: else -> held[node] = sender; known[node] = sender; successor[node] = 0
@@ -55,7 +55,7 @@ inline receive_farewell(node, sender) {
 inline answer_probe(node) {
 	known[node] = incarnation;
 	successor[node] = (held[node] != 0 && successor[node] == 0 -> incarnation : successor[node]);
-#ifndef BUG_FAREWELL_SERVES_TWICE
+#ifndef BUG_SHUTDOWN_RECORD_SERVES_TWICE
 	held[node] = (successor[node] == incarnation -> held[node] : 0);
 #endif
 	if
@@ -73,27 +73,27 @@ inline clear_probe() {
 	i = 0
 }
 
-inline use_farewell(sender) {
+inline use_shutdown_record(sender) {
 	IS_RETURNED(sender) ->
-#ifndef BUG_FAREWELL_OMITS_LOG
-	probe_found_entry = probe_found_entry || farewell_has_entry[sender];
+#ifndef BUG_SHUTDOWN_RECORD_OMITS_LOG
+	probe_found_entry = probe_found_entry || shutdown_record_has_entry[sender];
 #endif
-#ifndef BUG_FAREWELL_OMITS_TERM
-	in_second_term = in_second_term | (farewell_in_second_term[sender] -> BIT(SUBJECT) : 0);
+#ifndef BUG_SHUTDOWN_RECORD_OMITS_TERM
+	in_second_term = in_second_term | (shutdown_record_in_second_term[sender] -> BIT(SUBJECT) : 0);
 #endif
 	is_isolated = false;
 	clear_probe()
 }
 
-inline send_farewell(pair) {
-#ifdef BUG_RECOVERING_REPLICA_SENDS_FAREWELL
+inline send_shutdown_record(pair) {
+#ifdef BUG_RECOVERING_REPLICA_SENDS_SHUTDOWN_RECORD
 	!is_isolated ->
 #else
 	!is_isolated && (HAS(has_entry, SUBJECT) || !probe_found_entry) ->
 #endif
 	recipients[incarnation] = ADDRESS(pair); undelivered[incarnation] = ADDRESS(pair);
-	farewell_has_entry[incarnation] = HAS(has_entry, SUBJECT);
-	farewell_in_second_term[incarnation] = HAS(in_second_term, SUBJECT)
+	shutdown_record_has_entry[incarnation] = HAS(has_entry, SUBJECT);
+	shutdown_record_in_second_term[incarnation] = HAS(in_second_term, SUBJECT)
 }
 
 inline participate(node) {
@@ -107,8 +107,8 @@ inline run_peer(node) {
 	if
 	:: participate(node)
 	:: is_isolated -> answer_probe(node)
-	:: receive_farewell(node, 1)
-	:: receive_farewell(node, 2)
+	:: receive_shutdown_record(node, 1)
+	:: receive_shutdown_record(node, 2)
 	fi
 }
 
@@ -122,14 +122,14 @@ active proctype cluster() {
 		:: run_peer(3)
 		:: !is_isolated -> participate(SUBJECT)
 		:: incarnation < INCARNATIONS ->
-			if :: send_farewell(FIRST_PAIR) :: send_farewell(SECOND_PAIR) :: skip fi;
+			if :: send_shutdown_record(FIRST_PAIR) :: send_shutdown_record(SECOND_PAIR) :: skip fi;
 			incarnation++; is_isolated = true; probe_found_entry = false;
 			has_entry = has_entry & ~BIT(SUBJECT); in_second_term = in_second_term & ~BIT(SUBJECT);
 			acknowledgements = acknowledgements & ~BIT(SUBJECT); votes = votes & ~BIT(SUBJECT);
 			clear_probe()
 		:: IS_MAJORITY(probed) -> is_isolated = false; clear_probe()
-		:: use_farewell(1)
-		:: use_farewell(2)
+		:: use_shutdown_record(1)
+		:: use_shutdown_record(2)
 		fi;
 		committed = committed || IS_MAJORITY(acknowledgements);
 		entry_lost = entry_lost || IS_MAJORITY(votes);

@@ -21,25 +21,25 @@ func (c *testCluster) waitForLiveIncarnation(node *testNode, recipients ...strin
 	}
 }
 
-// stopGracefully returns once each of recipients has the node's farewell.
+// stopGracefully returns once each of recipients has the node's shutdown record.
 func (c *testCluster) stopGracefully(name string, recipients ...string) {
 	node := c.nodes[name]
 	c.waitForVerification(name)
 	c.waitForLiveIncarnation(node, recipients...)
 	require.NoError(c.t, node.host.Close())
 	for _, recipient := range recipients {
-		c.waitUntil(recipient+" has the farewell", func() (hasFarewell bool) {
+		c.waitUntil(recipient+" has the shutdown record", func() (hasShutdownRecord bool) {
 			c.nodes[recipient].inspect(func(r *replica) {
-				hasFarewell = r.getPeer(node.id).farewell.GetIncarnation() == node.group.Load().incarnation
+				hasShutdownRecord = r.getPeer(node.id).peerShutdownRecord.record.GetIncarnation() == node.group.Load().incarnation
 			})
-			return hasFarewell
+			return hasShutdownRecord
 		})
 	}
 	node.transport.Close()
 	node.host = nil
 }
 
-// stopWitness requires that the farewell goes to expectedSite. It waits for the choice beyond handoverTimeout, which an overloaded machine can exceed.
+// stopWitness requires that the shutdown record goes to expectedSite. It waits for the choice beyond handoverTimeout, which an overloaded machine can exceed.
 func (c *testCluster) stopWitness(expectedSite string) {
 	witness := c.nodes["witness-1"]
 	c.waitUntil("the witness has chosen site "+expectedSite, func() (isChosen bool) {
@@ -108,7 +108,7 @@ func TestStoppedWitnessRejoinsAfterTheLossOfTheSecondSite(t *testing.T) {
 }
 
 // The only other surviving holder of the entry is the restarted replica, whose disk has lost it.
-func TestFarewellKeepsAnOldDiskFromElectingALogWithoutItsEntry(t *testing.T) {
+func TestShutdownRecordKeepsAnOldDiskFromElectingALogWithoutItsEntry(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
 	c.preferredLeader.Store(uint32(c.nodes["west-1"].id))
 	c.waitForPreferredLeader(fiveVoters...)
@@ -127,7 +127,7 @@ func TestFarewellKeepsAnOldDiskFromElectingALogWithoutItsEntry(t *testing.T) {
 	}, 3*time.Second, heartbeatInterval)
 }
 
-func TestFarewellServesOnlyTheNextIncarnation(t *testing.T) {
+func TestShutdownRecordServesOnlyTheNextIncarnation(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
 	c.waitForLeader(fiveVoters...)
 	c.stopGracefully("east-1", "east-2", "witness-1")
@@ -139,20 +139,20 @@ func TestFarewellServesOnlyTheNextIncarnation(t *testing.T) {
 }
 
 // The transport closes directly after the host, and drops the messages that it has not written.
-func TestStopWaitsForTheDeliveryOfItsFarewell(t *testing.T) {
+func TestStopWaitsForTheDeliveryOfItsShutdownRecord(t *testing.T) {
 	c, count := startClusterWithLeader(t, "east-2")
 	c.crash("west-1", "west-2")
 	node, witness := c.nodes["east-1"], c.nodes["witness-1"]
 	c.waitForLiveIncarnation(node, "east-2", "witness-1")
 	var attemptCount atomic.Int32
-	farewellMethod.HandleInline(witness.transport, func(from rpc.NodeID, envelope *consensuspb.Envelope, reply func(*rpc.Empty, error)) {
+	shutdownRecordMethod.HandleInline(witness.transport, func(from rpc.NodeID, envelope *consensuspb.Envelope, reply func(*rpc.Empty, error)) {
 		if attemptCount.Add(1) == 1 {
 			reply(nil, rpc.Errorf(rpc.Unreachable, "injected connection failure"))
 		} else {
-			witness.host.loop.receiveFarewell(from, envelope, reply)
+			witness.host.loop.receiveShutdownRecord(from, envelope, reply)
 		}
 	})
-	node.host.farewellTimeout = testTimeout
+	node.host.shutdownRecordTimeout = testTimeout
 	require.NoError(t, node.host.Close())
 	node.transport.Close()
 	c.start(node.name)
