@@ -87,8 +87,10 @@ func New(config Config) (*Client, error) {
 		credentials: aws.Credentials{AccessKeyID: config.AccessKey, SecretAccessKey: config.SecretKey},
 		signer:      v4.NewSigner(func(options *v4.SignerOptions) { options.DisableURIPathEscaping = true }),
 		transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         config.Dial,
+			Proxy:          http.ProxyFromEnvironment,
+			DialContext:    config.Dial,
+			DialTLSContext: (&tlsDialer{config: &config}).dial,
+			// These two apply to a tunnel through a proxy.
 			TLSClientConfig:     config.TLS,
 			TLSHandshakeTimeout: progressTimeout,
 			MaxIdleConnsPerHost: maxIdleConnections,

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/client"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // sharedLinkConnection writes at 256 kbit/s, together with the other connections that have its semaphore.
@@ -30,7 +29,7 @@ func (c sharedLinkConnection) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-func TestKnownBugConcurrentHandshakesTimeOutOnASlowLink(t *testing.T) {
+func TestConcurrentRequestsSucceedOnASlowLink(t *testing.T) {
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
 	require.NoError(t, server.Listener.Close())
 	server.Config.ErrorLog = slog.NewLogLogger(slog.DiscardHandler, slog.LevelError)
@@ -51,9 +50,8 @@ func TestKnownBugConcurrentHandshakesTimeOutOnASlowLink(t *testing.T) {
 		for range 512 {
 			requests.Go(func() error { return c.DeleteObject(t.Context(), "runs", "key") })
 		}
-		violation := requests.Wait()
+		err := requests.Wait()
 		time.Sleep(time.Hour) // The abandoned dials end before the listener closes.
-		testenv.ExpectBug(t, "N325", violation)
-		require.Regexp(t, "TLS handshake timeout|no progress for", violation.Error())
+		require.NoError(t, err)
 	})
 }
