@@ -1,13 +1,9 @@
 package images_test
 
 import (
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func testTransfer(t *testing.T, administrator session) {
@@ -55,17 +51,14 @@ func countDefaultImages(user session) (count int) {
 	return count
 }
 
-func TestKnownBugShellLacksTheRemovedImageOfAJob(t *testing.T) {
+func TestShellHasTheRemovedImageOfAJob(t *testing.T) {
 	administrator, _ := startCluster(t)
 	const input = "s3://debugger/input"
 	user := administrator.addUser(t, "debugger")
 	user.addImage("tool", "1")
-	id := user.run("job", "submit", "--image", "tool", "--map", "exit 1", input)
+	// No task runs, so the shell's node has to fetch the image.
+	id := user.run("job", "submit", "--image", "tool", "--map", "true", input+"-absent")
 	user.requireFailure("failed", "job", "wait", id)
 	user.run("image", "rm", "tool")
-	var violation error
-	if _, stderr, _ := user.execute([]string{"shell", "--job", id, "-c", printVersion, input}); strings.Contains(stderr, "does not exist") {
-		violation = errors.New(stderr)
-	}
-	testenv.ExpectBug(t, "N461", violation)
+	require.Equal(t, "1", user.run("shell", "--job", id, "-c", printVersion, input))
 }

@@ -100,11 +100,12 @@ func (a *Agent) getRoot(j *jobState, reference *clusterpb.Image) (sandbox.Root, 
 		return sandbox.Root{}, nil
 	}
 	lease, err := a.acquireTree(j, treeKey{digest: reference.Digest}, func(ctx context.Context) (*metadatapb.Object, shuffle.Source, error) {
-		pinned, err := jobplan.GetPinnedImage(ctx, a.config.Objects.Metadata, j.plan, reference)
+		plan := cmp.Or(j.plan.ImagePlan, j.plan)
+		pinned, err := jobplan.GetPinnedImage(ctx, a.config.Objects.Metadata, plan, reference)
 		if err != nil {
 			return nil, nil, err
 		}
-		return pinned.Object, shuffle.NewPinnedExtent(j.plan, pinned).Source, nil
+		return pinned.Object, shuffle.NewPinnedExtent(plan, pinned).Source, nil
 	})
 	if err != nil {
 		return sandbox.Root{}, fmt.Errorf("image %s: %w", reference.Name, err)

@@ -617,7 +617,9 @@ type Plan struct {
 	// By phase index. Empty if no phase has any.
 	PhaseSettings []*PhaseSettings `protobuf:"bytes,503,rep,name=phase_settings,json=phaseSettings,proto3" json:"phase_settings,omitempty"`
 	// The jobs that must succeed before this one pins its inputs.
-	AfterIds      []string `protobuf:"bytes,504,rep,name=after_ids,json=afterIds,proto3" json:"after_ids,omitempty"`
+	AfterIds []string `protobuf:"bytes,504,rep,name=after_ids,json=afterIds,proto3" json:"after_ids,omitempty"`
+	// Set in a shell whose image has been removed. It has the snapshot of the job that still pins it, and its bucket.
+	ImagePlan     *Plan `protobuf:"bytes,640,opt,name=image_plan,json=imagePlan,proto3" json:"image_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -963,6 +965,13 @@ func (x *Plan) GetPhaseSettings() []*PhaseSettings {
 func (x *Plan) GetAfterIds() []string {
 	if x != nil {
 		return x.AfterIds
+	}
+	return nil
+}
+
+func (x *Plan) GetImagePlan() *Plan {
+	if x != nil {
+		return x.ImagePlan
 	}
 	return nil
 }
@@ -4193,7 +4202,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\x80\x0f\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\xb2\x0f\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -4251,7 +4260,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0emax_task_count\x18\xf5\x03 \x01(\rR\fmaxTaskCount\x12)\n" +
 	"\x10max_memory_bytes\x18\xf6\x03 \x01(\x04R\x0emaxMemoryBytes\x12A\n" +
 	"\x0ephase_settings\x18\xf7\x03 \x03(\v2\x19.mobula.job.PhaseSettingsR\rphaseSettings\x12\x1c\n" +
-	"\tafter_ids\x18\xf8\x03 \x03(\tR\bafterIds\"h\n" +
+	"\tafter_ids\x18\xf8\x03 \x03(\tR\bafterIds\x120\n" +
+	"\n" +
+	"image_plan\x18\x80\x05 \x01(\v2\x10.mobula.job.PlanR\timagePlan\"h\n" +
 	"\rPhaseSettings\x12*\n" +
 	"\x06limits\x18\x01 \x01(\v2\x12.mobula.job.LimitsR\x06limits\x12+\n" +
 	"\x05image\x18\x02 \x01(\v2\x15.mobula.cluster.ImageR\x05image\"_\n" +
@@ -4661,57 +4672,58 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	10, // 12: mobula.job.Plan.table:type_name -> mobula.job.TableLocation
 	11, // 13: mobula.job.Plan.path_roots:type_name -> mobula.job.PathRoot
 	9,  // 14: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
-	4,  // 15: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
-	48, // 16: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
-	14, // 17: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	44, // 18: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
-	15, // 19: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	8,  // 20: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 21: mobula.job.Record.state:type_name -> mobula.job.State
-	13, // 22: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	45, // 23: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	17, // 24: mobula.job.Record.init:type_name -> mobula.job.InitResult
-	19, // 25: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
-	23, // 26: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
-	20, // 27: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
-	21, // 28: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
-	21, // 29: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
-	19, // 30: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	23, // 31: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	26, // 32: mobula.job.Result.row:type_name -> mobula.job.Row
-	49, // 33: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	22, // 34: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	47, // 35: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	47, // 36: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	50, // 37: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	50, // 38: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	24, // 39: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	19, // 40: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	26, // 41: mobula.job.Task.row:type_name -> mobula.job.Row
-	27, // 42: mobula.job.Task.group:type_name -> mobula.job.Group
-	8,  // 43: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	28, // 44: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	7,  // 45: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	7,  // 46: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	17, // 47: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
-	1,  // 48: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	25, // 49: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	17, // 50: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	30, // 51: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	2,  // 52: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
-	8,  // 53: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	25, // 54: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	19, // 55: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	8,  // 56: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	41, // 57: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	50, // 58: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	22, // 59: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	23, // 60: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	8,  // 15: mobula.job.Plan.image_plan:type_name -> mobula.job.Plan
+	4,  // 16: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
+	48, // 17: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
+	14, // 18: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	44, // 19: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
+	15, // 20: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	8,  // 21: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 22: mobula.job.Record.state:type_name -> mobula.job.State
+	13, // 23: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	45, // 24: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	17, // 25: mobula.job.Record.init:type_name -> mobula.job.InitResult
+	19, // 26: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
+	23, // 27: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
+	20, // 28: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
+	21, // 29: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
+	21, // 30: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
+	19, // 31: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	23, // 32: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	26, // 33: mobula.job.Result.row:type_name -> mobula.job.Row
+	49, // 34: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	22, // 35: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	47, // 36: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	47, // 37: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	50, // 38: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	50, // 39: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	24, // 40: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	19, // 41: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	26, // 42: mobula.job.Task.row:type_name -> mobula.job.Row
+	27, // 43: mobula.job.Task.group:type_name -> mobula.job.Group
+	8,  // 44: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	28, // 45: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	7,  // 46: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	7,  // 47: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	17, // 48: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 49: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	25, // 50: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	17, // 51: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	30, // 52: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	2,  // 53: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
+	8,  // 54: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	25, // 55: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	19, // 56: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	8,  // 57: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	41, // 58: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	50, // 59: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	22, // 60: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	23, // 61: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }

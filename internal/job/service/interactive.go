@@ -47,8 +47,23 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 		Image: spec.Image,
 	}
 	var inherited []*jobpb.AssetSummary
+	var imagePlan *jobpb.Plan
 	if spec.Job != "" {
-		if inherited, err = s.inheritJobSettings(pinContext, user, spec.Job, jobSpec); err != nil {
+		record, err := s.getVisibleRecord(pinContext, user, spec.Job)
+		if err != nil {
+			return nil, err
+		}
+		if !hasStarted(record) {
+			return nil, newNotStartedError(spec.Job)
+		}
+		if inherited = inheritJobSettings(record.Plan, jobSpec); spec.Image == "" {
+			imagePlan = s.findRemovedImage(pinContext, user, record.Plan)
+		}
+	}
+	if imagePlan != nil {
+		// The shell's own snapshot pins no image.
+		jobSpec.Image = api.HostImage
+		if err := checkCommandRuns(jobSpec.Phases[0].Command, imagePlan.Images[0]); err != nil {
 			return nil, err
 		}
 	}
@@ -67,6 +82,9 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 			return nil, rpc.Errorf(rpc.Conflict, "asset %s has changed since job %s; name it as an asset to use the current version", summary.Url, spec.Job)
 		}
 	}
+	if imagePlan != nil {
+		resolved.plan.ImagePlan, resolved.plan.Images = imagePlan, imagePlan.Images
+	}
 	request := &jobpb.OpenShellRequest{
 		Plan: resolved.plan, Command: spec.Command, TerminalType: spec.TerminalType,
 		RowCount: uint32(spec.Window.RowCount), ColumnCount: uint32(spec.Window.ColumnCount),
@@ -78,15 +96,7 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 }
 
 // inheritJobSettings adds a job's settings to spec, except those that spec overrides. It returns the assets that it has put first.
-func (s *Service) inheritJobSettings(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (inherited []*jobpb.AssetSummary, err error) {
-	record, err := s.getVisibleRecord(ctx, user, id)
-	if err != nil {
-		return nil, err
-	}
-	if !hasStarted(record) {
-		return nil, newNotStartedError(id)
-	}
-	plan := record.Plan
+func inheritJobSettings(plan *jobpb.Plan, spec *api.JobSpec) (inherited []*jobpb.AssetSummary) {
 	spec.Init = cmp.Or(spec.Init, plan.Init)
 	spec.Limits = jobplan.OverrideLimits(jobplan.FormatLimits(jobplan.GetPhaseLimits(plan, 0, 0)), spec.Limits)
 	spec.Image = cmp.Or(spec.Image, imagestore.FormatReference(jobplan.GetPhaseImage(plan, 0)))
@@ -108,7 +118,24 @@ func (s *Service) inheritJobSettings(ctx context.Context, user *clusterpb.User, 
 		}
 	}
 	spec.Assets = append(assets, spec.Assets...)
-	return inherited, nil
+	return inherited
+}
+
+// findRemovedImage returns the ImagePlan of a shell, if the user can no longer name the image of the job's first phase,
+// and the job still pins it. Otherwise it returns nil, and the shell's own resolution of the name reports any error.
+func (s *Service) findRemovedImage(ctx context.Context, user *clusterpb.User, plan *jobpb.Plan) *jobpb.Plan {
+	image := jobplan.GetPhaseImage(plan, 0)
+	if _, err := s.images.Resolve(ctx, user, imagestore.FormatReference(image)); rpc.GetCode(err) != rpc.Absent {
+		return nil
+	}
+	imagePlan := &jobpb.Plan{
+		SnapshotId: plan.SnapshotId, SnapshotIndexes: plan.SnapshotIndexes, Buckets: plan.Buckets,
+		Images: []*clusterpb.Image{image},
+	}
+	if _, err := jobplan.GetPinnedImage(ctx, s.objects.Metadata, imagePlan, image); err != nil {
+		return nil
+	}
+	return imagePlan
 }
 
 func (s *Service) getShellTask(ctx context.Context, resolved *resolvedSpec) (*jobpb.Task, error) {
