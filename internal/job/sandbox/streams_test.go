@@ -50,8 +50,10 @@ var streamedCommands = []string{
 	"set +e; zcat | { sleep 0.02; exec wc -l; } | true; echo ${PIPESTATUS[@]}", "zcat | { read -r; grep -vc A; }", "zcat | sed 1d | wc -l",
 	"if zcat | grep -c A >/dev/null; then echo found; fi",
 
-	"zcat | sort", "zcat -f | sort -ru | cksum", "zcat | sort -tG -k2,2 -k1,1r >sorted; cksum sorted", "cat | sort -n | cksum",
-	"set +e; zcat | sort | head -1; echo ${PIPESTATUS[@]}", "set +e; trap '' PIPE; zcat | sort | sed 1q; echo ${PIPESTATUS[@]}",
+	"zcat | sort", "zcat -f | sort -ru | cksum", "zcat | sort -tG -k2,2 -k1,1r >sorted; cksum sorted",
+	"cat | sort -n | cksum",
+	"set +e; zcat | sort | head -1; echo ${PIPESTATUS[@]}",
+	"set +e; trap '' PIPE; zcat | sort | sed 1q; echo ${PIPESTATUS[@]}",
 	"zcat | cut -c1-9 | sort | uniq -c | sort -k1,1nr -s | sort -k2 - | cksum", "zcat | { sort >/dev/null; wc -c; }",
 }
 
@@ -202,7 +204,8 @@ func TestStreamSortsMoreThanItsMemory(t *testing.T) {
 	f := newFixture(t, Config{})
 	s, text := f.newStreamSandbox(Spec{}), generateReads(1, filter.SortRunBytes/61)
 	const probe = `{ head -c 1; grep -l libc /proc/$(pgrep -x sort)/maps; ls /tmp | wc -l; cat; } | cksum; ls /tmp`
-	expected, _ := s.runTask(Task{Command: "sort -S 100M | { head -c 1; echo 1; cat; } | cksum", Stdin: bytes.NewReader(text)})
+	const plain = "sort -S 100M | { head -c 1; echo 1; cat; } | cksum"
+	expected, _ := s.runTask(Task{Command: plain, Stdin: bytes.NewReader(text)})
 	s.requireTaskOutput(Task{Command: "sort | " + probe, Stdin: bytes.NewReader(text)}, expected)
 	const killed = `bash -c 'exec 3> >(exec sort); seq 99999 >&3; kill $!; wait $!; echo $?'`
 	s.requireTaskOutput(f.newDiskTask(killed, text), "143\n")

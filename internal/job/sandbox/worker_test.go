@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -123,6 +124,19 @@ output = json.dumps([task, open(task["input_file"]).read(), open("init.txt").rea
 		require.Equal(t, textInput.Data, run(w, `output = open(task["input_file"]).read()`, cutName).Stdout)
 	}
 	require.Equal(t, 1, w.startCount)
+}
+
+func TestShortEncodingOfATaskLineEqualsTheCodecs(t *testing.T) {
+	for value := range 256 {
+		text := "a" + string([]byte{byte(value)})
+		for _, paths := range [][2]string{{text, "b"}, {"b", text + "\u2028"}, {"b", text}} {
+			line := taskLine{"1", &paths[0], &paths[1], "/file", "/directory", map[string]string{}}
+			expected, expectedErr := line.encodeAnyLine()
+			actual, err := line.encode()
+			require.NoError(t, errors.Join(expectedErr, err))
+			require.Equal(t, string(expected), string(actual))
+		}
+	}
 }
 
 func TestWorkerCannotReachAnotherTaskThroughKeptFiles(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,6 +28,9 @@ func TestTaskWhoseStreamDeclinesLateHasOneWholeOutput(t *testing.T) {
 
 	require.True(t, text == f.runJob(f.newSpec(mapPhase("zcat"))))
 	require.True(t, text == f.runJob(f.newSpec(mapPhase("trap : EXIT; zcat"), mapPhase("grep read"))))
+	// The stream of a reducer's sort has consumed its stdin by then.
+	sorted := strings.Join(slices.Sorted(strings.Lines(text)), "")
+	require.True(t, sorted == f.runJob(f.newSpec(mapPhase("zcat"), reducePhase("sort", 1))))
 	spec := f.newSpec(mapPhase("grep read"))
 	spec.SplitBytes, spec.RecordLines = 3<<20, 1
 	require.True(t, text == f.runJob(spec))

@@ -145,8 +145,9 @@ func (p program) parseOptions(arguments []string) (options optionValues, operand
 		for letters != "" {
 			letter, value := letters[0], ""
 			letters = letters[1:]
+			isRepeated := options.has(letter) && letter != 'k'
 			switch takesValue := strings.IndexByte(p.valued, letter) >= 0; {
-			case takesValue && options.has(letter) && letter != 'k', !takesValue && strings.IndexByte(p.flags, letter) < 0:
+			case takesValue && isRepeated, !takesValue && strings.IndexByte(p.flags, letter) < 0:
 				return nil, nil
 			case !takesValue:
 			case letters != "":

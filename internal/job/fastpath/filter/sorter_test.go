@@ -17,8 +17,8 @@ import (
 
 func generateSortInput(random *rand.Rand) (input []byte) {
 	words := []string{
-		"\n", "\n", "\n", "\t", ",", " ", "-", ".", "0", "0", "1", "9", "10", "-0", "1.50", "+", "e", "A", "AAAAAAA", "\x00", "\x01",
-		"\xff", "\r", "\v", "\nchromosome_1\t", strings.Repeat("7", 40), strings.Repeat("A", 300),
+		"\n", "\n", "\n", "\t", ",", " ", "-", ".", "0", "0", "1", "9", "10", "-0", "1.50", "+", "e", "A",
+		"AAAAAAA", "\x00", "\x01", "\xff", "\r", "\v", "\nchromosome_1\t", strings.Repeat("7", 40), strings.Repeat("A", 300),
 	}
 	random.Shuffle(len(words), func(first, second int) { words[first], words[second] = words[second], words[first] })
 	words = append(words[:1+random.IntN(len(words))], "\n")

@@ -62,7 +62,8 @@ func Install(filter []bpf.Instruction, flags uintptr) (listener int, err error) 
 	program := unix.SockFprog{Len: uint16(len(instructions)), Filter: (*unix.SockFilter)(unsafe.Pointer(&instructions[0]))}
 	// Without SPEC_ALLOW, kernels before 5.16 turn on slow speculation mitigations for every task.
 	flags |= unix.SECCOMP_FILTER_FLAG_SPEC_ALLOW
-	result, _, errno := unix.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, flags, uintptr(unsafe.Pointer(&program)))
+	result, _, errno := unix.RawSyscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER,
+		flags, uintptr(unsafe.Pointer(&program)))
 	if errno != 0 {
 		return -1, fmt.Errorf("install seccomp filter: %w", errno)
 	}
