@@ -161,9 +161,7 @@ func (p *Publisher) listPredecessors(ctx context.Context) (predecessors []*earli
 			return nil, err
 		}
 		if state := record.GetState(); hasEndedWithoutSuccess(record) {
-			if !record.Removed {
-				predecessors = append(predecessors, &earlierRun{plan: record.Plan, isPredecessor: true})
-			}
+			predecessors = append(predecessors, &earlierRun{plan: record.Plan, isPredecessor: true})
 		} else if ids[0] != p.plan.Id && (state == jobpb.State_STATE_RUNNING || state == jobpb.State_STATE_SUCCEEDED) {
 			return nil, nil
 		}
