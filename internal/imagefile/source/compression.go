@@ -10,22 +10,11 @@ import (
 	"github.com/klauspost/compress/gzip"
 	"github.com/klauspost/compress/zstd"
 	"github.com/mikelolasagasti/xz"
+
+	"github.com/mobula-store/mobula/internal/contextio"
 )
 
 const readBufferSize = 256 << 10
-
-// contextReader fails once its context has ended.
-type contextReader struct {
-	ctx    context.Context
-	reader io.Reader
-}
-
-func (r contextReader) Read(data []byte) (int, error) {
-	if err := r.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return r.reader.Read(data)
-}
 
 // readDecompressed passes the content of a plain or compressed stream to consume. It then reads the rest,
 // so the stream's own checksum is verified, and a hash of either form covers all of it.
@@ -57,7 +46,7 @@ func readDecompressed(
 	if err != nil {
 		return err
 	}
-	content = io.TeeReader(contextReader{ctx, content}, observer)
+	content = io.TeeReader(contextio.NewReader(ctx, content), observer)
 	if err := consume(content); err != nil {
 		return err
 	}

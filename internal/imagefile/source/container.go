@@ -11,6 +11,7 @@ import (
 
 	v1 "github.com/google/go-containerregistry/pkg/v1"
 
+	"github.com/mobula-store/mobula/internal/contextio"
 	"github.com/mobula-store/mobula/internal/imagefile"
 )
 
@@ -73,7 +74,7 @@ func (b blob) readVerified(ctx context.Context, consume func(io.Reader) error) e
 		return err
 	}
 	defer stored.Close()
-	content := io.TeeReader(contextReader{ctx, stored}, check)
+	content := io.TeeReader(contextio.NewReader(ctx, stored), check)
 	err = consume(content)
 	if errors.Is(err, imagefile.ErrInvalid) {
 		return err // A limit is refused without reading further.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/mobula-store/mobula/internal/contextio"
 	"github.com/mobula-store/mobula/internal/imagefile"
 )
 
@@ -49,7 +50,7 @@ func (t *Tree) Write(ctx context.Context, output io.Writer, options WriteOptions
 	if err != nil {
 		return "", err
 	}
-	writer, err := imagefile.NewWriter(contextWriter{ctx, output}, config)
+	writer, err := imagefile.NewWriter(contextio.NewWriter(ctx, output), config)
 	if err != nil {
 		return "", err
 	}
@@ -67,19 +68,6 @@ func (t *Tree) Write(ctx context.Context, output io.Writer, options WriteOptions
 		return "", err
 	}
 	return writer.Finish()
-}
-
-// contextWriter fails once its context has ended.
-type contextWriter struct {
-	ctx    context.Context
-	output io.Writer
-}
-
-func (w contextWriter) Write(data []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return w.output.Write(data)
 }
 
 func (w *treeWalk) visitTree(root *node, visit func(*imagefile.Entry, *inode) error) error {

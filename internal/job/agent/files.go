@@ -15,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/contextio"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
@@ -65,7 +66,7 @@ func (e *execution) recordFileChecksums() error {
 	for _, file := range e.files[len(e.fileChecksums):] {
 		writer := checksumWriter{sum: checksum.Compute(file.Data)}
 		if file.Path != "" {
-			if err := copyFile(file, contextWriter{e.attempt.ctx, &writer}); err != nil {
+			if err := copyFile(file, contextio.NewWriter(e.attempt.ctx, &writer)); err != nil {
 				return err
 			}
 		}

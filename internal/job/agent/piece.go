@@ -14,6 +14,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/contextio"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -46,10 +47,10 @@ func (a *Agent) summarizeChunk(
 	ctx context.Context, id uint64, layout *split.Layout, file *io.SectionReader, chunk split.Chunk,
 ) (split.Summary, error) {
 	if !chunk.IsCompressed {
-		return layout.SummarizeChunk(contextWriter{ctx, io.Discard}, file, chunk)
+		return layout.SummarizeChunk(contextio.NewWriter(ctx, io.Discard), file, chunk)
 	}
 	content := a.newSpool()
-	summary, err := layout.SummarizeChunk(contextWriter{ctx, content}, file, chunk)
+	summary, err := layout.SummarizeChunk(contextio.NewWriter(ctx, content), file, chunk)
 	if err := errors.Join(err, content.finish(0o444)); err != nil {
 		content.remove()
 		return nil, err
@@ -110,7 +111,7 @@ func (a *Agent) runPiece(ctx context.Context, j *jobState, request *jobpb.PieceR
 	if input == nil {
 		input = a.newSpool()
 		copyPiece := func(content io.Reader) error {
-			return layout.CopyPiece(contextWriter{ctx, input}, file, piece, content)
+			return layout.CopyPiece(contextio.NewWriter(ctx, input), file, piece, content)
 		}
 		if chunk := a.chunks.take(request.Id); chunk != nil {
 			err = readFile(chunk.getFile(""), func(content *io.SectionReader) error { return copyPiece(content) })

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/contextio"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
@@ -71,7 +72,7 @@ func (c *sharedCopy) Write(data []byte) (int, error) {
 func (c *sharedCopy) Verify(ctx context.Context, offset, length int64) error {
 	return readFile(c.file.getFile(""), func(content *io.SectionReader) error {
 		var writer checksumWriter
-		_, err := io.Copy(contextWriter{ctx, &writer}, io.NewSectionReader(content, offset, length))
+		_, err := io.Copy(contextio.NewWriter(ctx, &writer), io.NewSectionReader(content, offset, length))
 		if err == nil && writer.sum != c.checksums[offset/verifyChunkSize] {
 			return errCopyChecksum
 		}

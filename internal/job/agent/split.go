@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/contextio"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -239,7 +240,7 @@ func (s *splitRun) listPieces(ctx context.Context, emit func(*pieceRun) error) e
 	}
 	for hasMore := cutter != nil; hasMore && err == nil; {
 		input := s.agent.newSpool()
-		if hasMore, err = cutter.CopyNext(contextWriter{ctx, input}); err == nil {
+		if hasMore, err = cutter.CopyNext(contextio.NewWriter(ctx, input)); err == nil {
 			err = emit(&pieceRun{input: input})
 		} else {
 			input.remove()
@@ -389,17 +390,4 @@ func (s *splitRun) appendOutput(content *io.SectionReader, output io.Writer) err
 		_, err = s.joiner.NeedsNewline(s.unterminated) // The last piece can show that the earlier ones were binary.
 	}
 	return err
-}
-
-// contextWriter fails once its context has ended.
-type contextWriter struct {
-	ctx    context.Context
-	output io.Writer
-}
-
-func (w contextWriter) Write(data []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
-		return 0, err
-	}
-	return w.output.Write(data)
 }

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/imagestore"
@@ -84,13 +83,11 @@ func (s *Service) queueJob(
 
 // planQueuedJob checks what does not depend on the predecessors' work.
 func (s *Service) planQueuedJob(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (*jobpb.Plan, error) {
-	parsed, err := parseSpec(spec)
+	parsed, err := parseSubmittedSpec(user, id, spec)
 	if err != nil {
 		return nil, err
 	}
 	plan := parsed.plan
-	plan.Id, plan.OwnerId = id, user.Id
-	plan.IntermediateBucket = cluster.NewIntermediateBucket(cluster.GetIntermediateBucketID(user.Id))
 	for _, predecessor := range plan.AfterIds {
 		if _, err := s.getVisibleRecord(ctx, user, predecessor); err != nil {
 			return nil, err

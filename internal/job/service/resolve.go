@@ -104,15 +104,24 @@ func (r *resolver) resolveReadable(ctx context.Context, source jobplan.Location)
 	return reference, r.authorizeRead(ctx, jobplan.GetBucket(r.plan, reference.Id), source.Key)
 }
 
-// resolveSpec validates and authorizes spec. It leaves the plan's output bucket unset for the default.
-func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (*resolvedSpec, error) {
+// parseSubmittedSpec is parseSpec for the job id of user.
+func parseSubmittedSpec(user *clusterpb.User, id string, spec *api.JobSpec) (*parsedSpec, error) {
 	parsed, err := parseSpec(spec)
 	if err != nil {
 		return nil, err
 	}
+	parsed.plan.Id, parsed.plan.OwnerId = id, user.Id
+	parsed.plan.IntermediateBucket = cluster.NewIntermediateBucket(cluster.GetIntermediateBucketID(user.Id))
+	return parsed, nil
+}
+
+// resolveSpec validates and authorizes spec. It leaves the plan's output bucket unset for the default.
+func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (*resolvedSpec, error) {
+	parsed, err := parseSubmittedSpec(user, id, spec)
+	if err != nil {
+		return nil, err
+	}
 	plan := parsed.plan
-	plan.Id, plan.OwnerId = id, user.Id
-	plan.IntermediateBucket = cluster.NewIntermediateBucket(cluster.GetIntermediateBucketID(user.Id))
 	plan.StagingBucket = jobplan.SharedBucket
 	if err := s.checkLimits(plan); err != nil {
 		return nil, err
