@@ -45,6 +45,7 @@ type heartbeatSender struct {
 	leaving       bool
 	// delays run from the time at which a heartbeat was due to its first response: the node's stalls and its link.
 	delays LatencyWindow
+	pauses pauseCounter
 
 	mutex    sync.Mutex
 	selector sourceSelector
@@ -116,6 +117,7 @@ func (m *Member) sendHeartbeats(intervalFactor uint32, dueTime time.Time) (compl
 	if m.isIdentityRegistered(clusterMap) {
 		heartbeat.Status = &clusterpb.NodeStatus{Node: uint32(m.id), Incarnation: m.incarnation}
 		heartbeat.Status.HeartbeatDelayMilliseconds = sender.delays.GetMilliseconds()
+		heartbeat.Status.ShortPauseCount = sender.pauses.getCount()
 		for _, fill := range sender.statusSources {
 			fill(heartbeat.Status)
 		}
@@ -126,7 +128,10 @@ func (m *Member) sendHeartbeats(intervalFactor uint32, dueTime time.Time) (compl
 		targets = selector.listTargets()
 	})
 	done := make(chan struct{}, len(targets))
-	recordDelay := sync.OnceFunc(func() { sender.delays.RecordSince(dueTime) })
+	recordDelay := sync.OnceFunc(func() {
+		sender.delays.RecordSince(dueTime)
+		sender.pauses.recordResponse(dueTime)
+	})
 	for _, replica := range targets {
 		heartbeatMethod.Start(m.transport, replica, heartbeat, func(response *clusterpb.HeartbeatResponse, err error) {
 			if err == nil {

@@ -22,9 +22,10 @@ const (
 	minSlowDelayMilliseconds = 16
 	minSlowSyncMilliseconds  = 32
 	outlierFactor            = 8
-	// A node flaps if its outages within flapWindowTicks weigh flapWeight: two pauses, or four restarts.
+	// A node flaps if its outages within flapWindowTicks weigh flapWeight: two pauses, four short ones, or four restarts.
 	flapWindowTicks                        = 30 * ticksPerSecond
 	flapWeight, pauseWeight, restartWeight = 4, 2, 1
+	shortPauseWeight                       = 1
 	// The hold-down doubles while the cause recurs, since the load that the node has shed may have hidden it.
 	minHoldDownTicks = 15 * ticksPerSecond
 	maxHoldDownTicks = 240 * ticksPerSecond
@@ -107,6 +108,8 @@ func (h *nodeHistory) observe(next liveness, tick uint64) {
 		h.outages, h.outlierTick, h.holdDownEnd = append(h.outages, outage{tick, restartWeight}), 0, 0
 	} else if next.live && !h.live {
 		h.outages = append(h.outages, outage{tick, pauseWeight})
+	} else if next.status.ShortPauseCount > h.status.ShortPauseCount {
+		h.outages = append(h.outages, outage{tick, shortPauseWeight})
 	}
 	h.outages = slices.DeleteFunc(h.outages, func(o outage) bool { return o.endTick+flapWindowTicks < tick })
 	h.live, h.status = next.live, next.status

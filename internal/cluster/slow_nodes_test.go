@@ -95,3 +95,25 @@ func TestLatencyWindowNeedsSeveralRecentSamples(t *testing.T) {
 		require.Zero(t, window.GetMilliseconds())
 	})
 }
+
+func TestShortPausesCountOnceEachAndMakeANodeFlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, counter := newSlowNodeFixture(3), new(pauseCounter)
+		report := func(status *clusterpb.NodeStatus) bool {
+			if status.Node == 1 {
+				status.ShortPauseCount = counter.getCount()
+			}
+			return true
+		}
+		for _, milliseconds := range []time.Duration{300, 700, 3000, 700, 700, 700} {
+			require.Empty(t, f.runFor(2, report))
+			start := time.Now()
+			time.Sleep(milliseconds * time.Millisecond)
+			for dueTime := start; dueTime.Before(time.Now()); dueTime = dueTime.Add(heartbeatInterval) {
+				counter.recordResponse(dueTime)
+			}
+		}
+		require.Equal(t, "1:SLOWNESS_FLAPPING", f.runFor(1, report))
+		require.Empty(t, f.runFor(31, report))
+	})
+}

@@ -429,9 +429,11 @@ type NodeStatus struct {
 	HeartbeatDelayMilliseconds uint32 `protobuf:"varint,80,opt,name=heartbeat_delay_milliseconds,json=heartbeatDelayMilliseconds,proto3" json:"heartbeat_delay_milliseconds,omitempty"`
 	SyncMilliseconds           uint32 `protobuf:"varint,81,opt,name=sync_milliseconds,json=syncMilliseconds,proto3" json:"sync_milliseconds,omitempty"`
 	// The node's Raft loop is late far more often than its peers'.
-	HasLateTicks  bool `protobuf:"varint,82,opt,name=has_late_ticks,json=hasLateTicks,proto3" json:"has_late_ticks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLateTicks bool `protobuf:"varint,82,opt,name=has_late_ticks,json=hasLateTicks,proto3" json:"has_late_ticks,omitempty"`
+	// The pauses of this incarnation that were too short for the liveness timeout.
+	ShortPauseCount uint32 `protobuf:"varint,83,opt,name=short_pause_count,json=shortPauseCount,proto3" json:"short_pause_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -616,6 +618,13 @@ func (x *NodeStatus) GetHasLateTicks() bool {
 		return x.HasLateTicks
 	}
 	return false
+}
+
+func (x *NodeStatus) GetShortPauseCount() uint32 {
+	if x != nil {
+		return x.ShortPauseCount
+	}
+	return 0
 }
 
 // SingleCopies counts the blobs with fewer than two copies in the only data site, as of each shard's last scan.
@@ -1223,7 +1232,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\x12\x12\n" +
 	"\x04rack\x18? \x01(\tR\x04rack\x129\n" +
 	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\x12%\n" +
-	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\"\xb9\a\n" +
+	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\"\xe5\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -1250,7 +1259,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\rsingle_copies\x18H \x01(\v2\x1c.mobula.cluster.SingleCopiesR\fsingleCopies\x12@\n" +
 	"\x1cheartbeat_delay_milliseconds\x18P \x01(\rR\x1aheartbeatDelayMilliseconds\x12+\n" +
 	"\x11sync_milliseconds\x18Q \x01(\rR\x10syncMilliseconds\x12$\n" +
-	"\x0ehas_late_ticks\x18R \x01(\bR\fhasLateTicks\"|\n" +
+	"\x0ehas_late_ticks\x18R \x01(\bR\fhasLateTicks\x12*\n" +
+	"\x11short_pause_count\x18S \x01(\rR\x0fshortPauseCount\"|\n" +
 	"\fSingleCopies\x12.\n" +
 	"\x13scanned_shard_count\x18\x01 \x01(\rR\x11scannedShardCount\x12\x1d\n" +
 	"\n" +

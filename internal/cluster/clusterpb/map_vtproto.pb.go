@@ -202,6 +202,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShortPauseCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShortPauseCount))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.HasLateTicks {
 		i--
 		if m.HasLateTicks {
@@ -1039,6 +1046,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.HasLateTicks {
 		n += 3
+	}
+	if m.ShortPauseCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortPauseCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2162,6 +2172,25 @@ func (m *NodeStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasLateTicks = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortPauseCount", wireType)
+			}
+			m.ShortPauseCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortPauseCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4518,6 +4547,25 @@ func (m *NodeStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasLateTicks = bool(v != 0)
+		case 83:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShortPauseCount", wireType)
+			}
+			m.ShortPauseCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShortPauseCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
