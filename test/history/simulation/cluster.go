@@ -53,6 +53,8 @@ type Layout struct {
 	// HasSpares gives each data site a third metadata node and a third storage node.
 	HasSpares  bool
 	ShardCount uint32
+	// RackCount spreads each site's storage nodes over that many racks.
+	RackCount int
 	// MaxSyncDelay bounds the duration of a sync, and MaxDelaySpike the further delay of one chunk in spikeInterval.
 	MaxSyncDelay, MaxDelaySpike time.Duration
 	// CheckpointBytes is the growth of a host's log at which it is truncated. A replica that lags by as much needs a snapshot.
@@ -122,6 +124,9 @@ func (c *Cluster) addMachines(site string, role clusterpb.Role, count int) {
 		}}
 		if role == clusterpb.Role_ROLE_GATEWAY {
 			m.HTTPAddress = name + ".invalid:2"
+		}
+		if role == clusterpb.Role_ROLE_STORAGE && c.layout.RackCount > 0 {
+			m.Rack = fmt.Sprintf("%s-rack-%d", site, 1+(number-1)%c.layout.RackCount)
 		}
 		c.machines = append(c.machines, m)
 	}
@@ -199,7 +204,7 @@ func (c *Cluster) startMachine(m *machine) (err error) {
 	self.ctx, m.powerOff = context.WithCancel(c.ctx)
 	config := node.Config{
 		ConfigDirectory: c.getConfigDirectory(), Name: m.Name, Site: m.Site, Roles: []clusterpb.Role{m.role}, DataDirectory: m.DataDirectory,
-		FS: m.disk, Listener: c.network.listen(self, m.Address), HTTPPlaintext: true, MetadataCacheBytes: 32 << 20,
+		Rack: m.Rack, FS: m.disk, Listener: c.network.listen(self, m.Address), HTTPPlaintext: true, MetadataCacheBytes: 32 << 20,
 		Dial: func(ctx context.Context, peer rpc.Peer) (net.Conn, error) {
 			return c.network.dial(ctx, self, peer.Address)
 		},
@@ -260,6 +265,13 @@ func (c *Cluster) Pause(targets ...string) error {
 	c.InterruptionCount++
 	c.setPaused(targets, true)
 	return nil
+}
+
+// DelaySyncs implements soak.SyncDelayer.
+func (c *Cluster) DelaySyncs(name string, delay time.Duration) {
+	for _, m := range c.selectMachines(name) {
+		m.disk.extraSyncDelay.Store(int64(delay))
+	}
 }
 
 // Resume delivers what Pause has held.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,7 +17,8 @@ import (
 type disk struct {
 	*vfs.MemFS
 	// maxSyncDelay, if positive, lets a power loss come between a write and the end of its SyncData.
-	maxSyncDelay time.Duration
+	maxSyncDelay   time.Duration
+	extraSyncDelay atomic.Int64
 	// mutex guards inodes and their contents.
 	mutex  sync.Mutex
 	inodes []*inode
@@ -138,6 +140,9 @@ func (f *file) Sync() error {
 func (f *file) SyncData() error {
 	if f.category == vfs.WriteCategoryUnspecified && f.disk.maxSyncDelay > 0 {
 		time.Sleep(rand.N(f.disk.maxSyncDelay))
+	}
+	if f.category == vfs.WriteCategoryUnspecified {
+		time.Sleep(time.Duration(f.disk.extraSyncDelay.Load()))
 	}
 	return f.Sync()
 }

@@ -68,6 +68,7 @@ func RecordHistory(ctx context.Context, options Options, seed uint64, directory 
 	random, startTime := rand.New(rand.NewPCG(seed, 2)), time.Now()
 	faults := options.drawFaults(random)
 	layout := Layout{HasSpares: slices.ContainsFunc(faults, func(name string) bool { return slices.Contains(spareFaults, name) }), ShardCount: 2}
+	layout.RackCount = soak.CountRacks(seed)
 	if random.IntN(8) == 0 {
 		layout.HasSpares, layout.ShardCount = true, 3
 	}

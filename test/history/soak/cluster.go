@@ -25,5 +25,6 @@ type Cluster interface {
 func (c *Config) startProcesses(ctx context.Context, storageNodeCount int) (Cluster, error) {
 	return devcluster.Up(ctx, devcluster.Options{
 		Directory: c.Directory, Binary: c.Binary, StorageNodes: storageNodeCount, NodeArguments: slices.Concat(nodeArguments, c.NodeArguments), Attached: true,
+		RackCount: CountRacks(c.Seed),
 	})
 }

@@ -33,6 +33,8 @@ var faults = map[string]func(*run) error{
 	"pause-storage":  func(r *run) error { return r.interruptNode(r.chooseNode("storage"), r.cluster.Pause) },
 	"pause-metadata": func(r *run) error { return r.pauseMetadata(false) },
 	"resume-alone":   func(r *run) error { return r.pauseMetadata(true) },
+	"slow-node":      (*run).slowNode,
+	"flap-node":      (*run).flapNode,
 	"metadata-burst": (*run).pauseMetadataBriefly,
 	"gateway-burst":  (*run).interruptGateways,
 	"job-burst":      (*run).interruptJobs,
@@ -67,6 +69,7 @@ var faults = map[string]func(*run) error{
 	"force-remove-site":       func(r *run) error { return r.removeSite(api.ChangeRequest{Force: true}) },
 	"temporarily-remove-site": func(r *run) error { return r.removeSite(api.ChangeRequest{Temporary: true}) },
 	"maintenance":             (*run).killNodesInMaintenance,
+	"reboot-rack":             (*run).rebootRack,
 	"lose-storage":            (*run).loseStorageNode,
 	"add-storage":             func(r *run) error { _, err := r.growCluster(); return err },
 }

@@ -116,10 +116,7 @@ func (r *run) killNodesInMaintenance() error {
 	}
 	r.noteTargets(names...)
 	err := errors.Join(r.killNodes(names...), r.holdFault(3*time.Second, dataSites, dataSites), r.restoreNodes(names...))
-	return errors.Join(err, r.waitUntil(func(ctx context.Context) error {
-		_, err := r.recorder.Failover.SetMaintenance(ctx, api.MaintenanceRequest{End: true})
-		return err
-	}))
+	return errors.Join(err, r.setMaintenance(api.MaintenanceRequest{End: true}))
 }
 
 // removeSite removes a site that is down or cut off, lets it return while it is removed, and restores it. With
