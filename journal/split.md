@@ -87,3 +87,15 @@ Chosen: the last. A wrong sign now costs one flag instead of a wrong count. A ta
 
 Such a table shows no sign if it lacks a header. One more sign was considered: a field of the first record that recurs in its column. It would refuse an ordinary table whose column `smoker` has
 the values `smoker` and `non-smoker`, and still miss one of unique names. So `csv` stays a declaration that the first record is the header.
+
+## The comparison with GNU parallel
+
+`scripts/bench-split` compares `--split 64MiB --record-lines 4` with GNU parallel over 1 GB of FASTQ. These are seconds on four cores of an AMD EPYC guest,
+which also ran the whole local cluster, with cached inputs; two runs each. They omit the verification of the input and the pieces after their commands, and are from a decoder of a third of the present speed.
+
+| Command | `parallel --pipepart`, uncompressed | `bgzip -dc \| parallel --pipe` | `--split`, BGZF |
+| --- | --- | --- | --- |
+| awk counts G and C | 9.0, 9.1 | 11.4, 11.7 | 9.4, 9.5 |
+| `grep -c` | 0.7, 0.7 | 3.1, 3.2 | 1.7, 1.8 |
+
+Each GB of text costs 2.7 core-seconds to decompress and cut, and 0.9 to write as pieces. grep itself needs 1.3, so it stays far below its rate over uncompressed files.

@@ -40,7 +40,7 @@ type Host interface {
 	Write(*Channel, []byte) bool
 }
 
-// Interpret runs a command without bash, for as long as it uses only what docs/sandbox.md lists and nothing fails. If it returns true, the task has
+// Interpret runs a command without bash, for as long as it uses only what docs/execution.md lists and nothing fails. If it returns true, the task has
 // succeeded with bash's output. Otherwise the caller must undo what has run, and run bash, so nothing here handles or reports an error.
 func Interpret(command *shell.Command, variables Variables, standard Channels, host Host, memoryLimitBytes int64) bool {
 	script := command.GetScript()
