@@ -92,3 +92,16 @@ unsynced writes (of a server, the witness, a site, and everything), pauses, two-
 
 In the second run the faults lasted 1 to 2.5 s and came 1 to 1.5 s apart, so recoveries overlapped, and no cut lasted the 5 s after
 which a minority must refuse; the local soak covers that. One error reply of that run took longer than the promised 10 s. Its cause was not found.
+
+## Runs before version 4
+
+These ran on shared AMD EPYC machines: those marked * on commit 7cedf57 and the others on 9ef93dd, both of which precede version 4. None violated a promise.
+In version 4, `mutants` detects all 51.
+
+| Run | Seeds | Faults | Operations | Job inputs |
+| --- | --- | --- | --- | --- |
+| `soak`, without `--timing` | 1 | 40 | 417,356 | 7,734 |
+| `soak --busy-writers 200 --large-jobs 8000` with 20 kinds of fault, changed to upload parts concurrently and to count the batched paths* | 1 | 20 | 876,148 | 56,803 |
+| `simulate` | 207 | 2,484 | 635,528 | |
+| `simulate -- -faults events`* | 90 | 1,080 | 197,761 | |
+| `simulate -- -busy-writers 100 -fault-count 4`* | 36 | 144 | 1,235,068 | |

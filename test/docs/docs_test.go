@@ -49,7 +49,7 @@ func TestReadmeListsEveryPage(t *testing.T) {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, page := range append(listPages(t), "README.md") {
+	for _, page := range append(listPages(t), "README.md", "CHANGELOG.md") {
 		for _, match := range relativeLink.FindAllStringSubmatch(readFile(t, page), -1) {
 			target, anchor := page, match[2]
 			if match[1] != "" {

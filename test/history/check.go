@@ -14,7 +14,7 @@ import (
 // Check names a property of a history.
 type Check string
 
-// The checks. docs/guarantees.md pairs them with the promises.
+// The checks. docs/testing.md pairs them with the promises.
 const (
 	CheckLinearizability Check = "linearizability"
 	CheckIntegrity       Check = "integrity"

@@ -1,4 +1,4 @@
-// Command history records client histories under faults and checks them. See docs/guarantees.md.
+// Command history records client histories under faults and checks them. See docs/testing.md.
 package main
 
 import (
