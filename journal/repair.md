@@ -53,3 +53,16 @@ only copies whose other node is a partner of the receiver, so rebalancing adds n
 A 40 GB object in an otherwise empty cluster showed a flaw: its node was above its share, and began to send the whole blob to
 an empty neighbour, which would then have been in the same state. The third copy in transit filled the test's tmpfs.
 A blob now moves only if the receiver ends no fuller than the sender.
+
+## Measurements before version 4
+
+On a default local cluster (20 ms round trip) with 4 KiB objects. The machine had 32 cores and a load average of
+70 to 180 from other work, and each figure except the first is one run.
+
+| Case | Result |
+| --- | --- |
+| One shard's deletion queue: `go test ./internal/maintenance -run '^$' -bench Drain -benchtime 50000x` | 13,000 to 17,800 objects/s |
+| `mobula rm -r` of 1.1 GiB | Space back 5 s after the last delete |
+| A node starts with an empty disk, and had 26,319 copies | Restored in 4 s |
+| A node with 26,782 copies is lost | Replaced 5 s after the delay |
+| `fsck --verify` of 79,356 objects | 0.4 s |
