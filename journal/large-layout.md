@@ -60,3 +60,12 @@ In the scheduler's simulation, 400 short tasks on 40 nodes, of which four prepar
 
 - The image's jobs had a timeout of 100 s each and ran on the client that the next benchmarks waited for. That cost seven minutes and the `scan` figure.
 - The samples of CPU time were too large to fetch until they were compressed.
+
+## Questions for the second run
+
+The fixes above were tested only in simulation, and the tail that they address needs hundreds of unequal machines.
+
+1. What do the first and later jobs in a new image take now?
+2. Does `scan` scale, and is the paced reconciliation enough after all storage nodes restart?
+3. Does `filter` reach 1 s with `--min-job-cpu-percent 40`, and what does that cost the writes?
+4. How near is `job cat` to a plain TCP stream between the same machines, and do 400 simultaneous small jobs end within 5 s beside the main job?
