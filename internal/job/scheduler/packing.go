@@ -61,7 +61,7 @@ func (m *machine) updatePacking() {
 		return
 	}
 	hasLongTask := slices.ContainsFunc(m.packedNode.attempts, func(entry attemptEntry) bool {
-		return entry.isStarted && m.now-entry.attempt.since >= packedRunTimeout
+		return entry.isStarted && m.now-entry.since >= packedRunTimeout
 	})
 	hasLongSamples := m.sampleCount > 0 && !m.hasShortTasks()
 	hasEnded := len(m.packedNode.attempts) == 0 || m.now-m.packedAt >= packedQueueTimeout
