@@ -25,10 +25,19 @@ func newDiskQueue() *diskQueue { return &diskQueue{slots: semaphore.NewWeighted(
 
 func (q *diskQueue) recordGroupCommit() { q.lastCommitTime.Store(new(time.Now())) }
 
+func (q *diskQueue) isShared() bool {
+	last := q.lastCommitTime.Load()
+	return last != nil && time.Since(*last) < sharedDiskDuration
+}
+
+// HasSmallWrites reports whether the store has just synced small copies, so that bulk I/O should keep the disk's
+// queue short.
+func (s *Store) HasSmallWrites() bool { return s.diskQueue.isShared() }
+
 // acquireSlots waits until a chunk may be written, and returns the slots to release afterwards.
 func (q *diskQueue) acquireSlots() (slotCount int64) {
 	slotCount = 1
-	if last := q.lastCommitTime.Load(); last != nil && time.Since(*last) < sharedDiskDuration {
+	if q.isShared() {
 		slotCount = maxDirectWrites
 	}
 	_ = q.slots.Acquire(context.Background(), slotCount) // The context never ends.

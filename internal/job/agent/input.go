@@ -99,7 +99,7 @@ func (e *execution) openPinnedContent(pinned *metadatapb.PinnedObject) (sandbox.
 		return sandbox.File{}, fmt.Errorf("%w: %w", errUnreadable, err)
 	}
 	e.cleanups = append(e.cleanups, func() { _ = file.Close() })
-	prefetchFile(e.ctx, file.Path, source.Size)
+	prefetchFile(e.ctx, file.Path, source.Size, store.HasSmallWrites)
 	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
 		if err := e.verifyPinnedFile(ctx, pinned, file, file.Path, commandEnded); err != nil {
 			return fmt.Errorf("%w: %w", errUnreadable, err)

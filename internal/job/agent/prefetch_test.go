@@ -11,7 +11,12 @@ import (
 )
 
 func TestPrefetchReadsOnlyWithASlot(t *testing.T) {
-	const size = 2 << 20
+	t.Run("idle disk", func(t *testing.T) { checkPrefetch(t, func() bool { return false }) })
+	t.Run("beside writes", func(t *testing.T) { checkPrefetch(t, func() bool { return true }) })
+}
+
+func checkPrefetch(t *testing.T, hasSmallWrites func() bool) {
+	const size = 2<<20 + 1
 	file, err := os.Create(filepath.Join(t.TempDir(), "input"))
 	require.NoError(t, err)
 	defer file.Close()
@@ -27,13 +32,13 @@ func TestPrefetchReadsOnlyWithASlot(t *testing.T) {
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	prefetchFile(ctx, file.Name(), size)
+	prefetchFile(ctx, file.Name(), size, hasSmallWrites)
 	isCachedWithoutSlot := isMostlyCached(file.Name(), size)
 	for range maxPrefetchCount {
 		<-prefetchSlots
 	}
 	require.False(t, isCachedWithoutSlot)
-	prefetchFile(t.Context(), file.Name(), size)
+	prefetchFile(t.Context(), file.Name(), size, hasSmallWrites)
 	require.True(t, isMostlyCached(file.Name(), size))
 }
 
