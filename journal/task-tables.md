@@ -62,7 +62,13 @@ These were measured together. `scripts/bench-table` times both kinds of job, alt
 
 So the fastest command misses the aim, at 1.66 times by the medians. From the return of the submission on it takes 1.14 times, and what remains is the submission. My estimate for that was 0.4 s.
 It was not profiled on the quiet machine. Under load, the gateway's 0.45 s of CPU in the request were half the decoding of 10 MB of JSON and half the reading of the sheet, one after the other, and the client's
-encoding, the table's write and the barrier come on top. Sending the sheet as a raw body, and reading and storing it while it arrives, is the next step.
+encoding, the table's write and the barrier come on top.
+
+| Change to the submission | Measured |
+| --- | --- |
+| The sheet is a part of a `multipart/form-data` body | Its JSON took 34 ms to encode, 26 to meter and 185 to decode, loaded. The form takes 37 ms to read. The experimental JSON v2 would have decoded it in 50 to 69. |
+| `://` is counted in place of `s3://`, a lookup table finds a cell's end, the sort's comparison stops at the first difference, and the CLI reads the file at once | With the form, 0.90 to 0.97 s became 0.47 to 0.57: 75 ms in the CLI, 37 to read, 120 to parse, 25 to authorize, 165 to write the table, and 50 for the barrier and the claim. |
+| The pages are compressed with S2 | Meant for those 165 ms. [five-commands.md](five-commands.md) has the result. |
 
 A table of a million rows (63 MB) with 1,000 groups peaked at 625 MB in the gateway, 717 MB in the scheduler, whose budget for listed tasks is that of a listing, and 468 MB in the client.
 
