@@ -216,7 +216,7 @@ func (r *replica) sendProbeReply(p *peer, incarnation uint64, leaderConfirmed bo
 	reply := r.buildProbeReply()
 	reply.Incarnation, reply.LeaderConfirmed = incarnation, leaderConfirmed
 	if p.successor == incarnation {
-		reply.ShutdownRecord = p.peerShutdownRecord.record
+		reply.ShutdownRecord = p.record
 	}
 	p.getEnvelope().ProbeReply = reply
 }

@@ -30,7 +30,7 @@ func (c *testCluster) stopGracefully(name string, recipients ...string) {
 	for _, recipient := range recipients {
 		c.waitUntil(recipient+" has the shutdown record", func() (hasShutdownRecord bool) {
 			c.nodes[recipient].inspect(func(r *replica) {
-				hasShutdownRecord = r.getPeer(node.id).peerShutdownRecord.record.GetIncarnation() == node.group.Load().incarnation
+				hasShutdownRecord = r.getPeer(node.id).record.GetIncarnation() == node.group.Load().incarnation
 			})
 			return hasShutdownRecord
 		})
