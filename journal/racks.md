@@ -35,3 +35,16 @@ which is one node's 500,000 rows in that case and nothing if a site is complete.
 A log entry cannot scan copies or see liveness. The entry instead has the set of nodes in maintenance and the topology version that the check saw, and is rejected if either has changed.
 
 Readers of the map use no clock: the control group's leader ends an expired maintenance with an entry, which a renewed one survives. A wrong clock only shifts that end.
+
+## Under the main job
+
+`scripts/measure-operations` on a quiet 32-core machine restarted all 19 nodes in maintenance, each rack of one storage node and each other node in turn, and kept each down for 1 s.
+Meanwhile 1,500 writes a second ran in periods of 10 s, and jobs over 200,000 inputs one after another, with their verification in between. The clients knew both gateways of their site, and could retry. One run each:
+
+| | Duration, s | Jobs, s | Writes | Failed | p99 of each period, ms | Repaired bytes |
+| --- | --- | --- | --- | --- | --- | --- |
+| No restart, two runs | | 1.84, 2.26 | 6,161 | 0 | 48, 66 | |
+| Reboot | 53 | 1.81 to 2.08 | 75,000 | 0 | 49 to 88 | 0 |
+| Upgrade to the test build of the next version, and `finalize` | 45 | 1.87 to 2.22 | 75,000 | 0 | 40 to 81 | 0 |
+
+A job ran for only about a quarter of that time, so not every restart met one.

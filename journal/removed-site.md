@@ -37,3 +37,19 @@ That scan also counts the blobs with one copy, and the leader's heartbeat carrie
 `--temporary` is the same rule with one more case: a copy in the removed site stands for the second one. New objects have none there, so they get two.
 
 The number of copies was computed in the map, in placement and twice in the resolver. It is now only in `cluster/copies.go`.
+
+## Measured
+
+`INPUT_COUNT=20000 scripts/measure-operations ./mobula site` kills a site, removes it temporarily, overwrites 1% of the inputs and adds the site. Of 436 MB, the removal copied nothing beyond the new writes' second copies,
+and the return 4.30 MB, or 0.99%; with 3,000 inputs, 0.96%. The return also reads every kept copy once, locally.
+
+## The plan of a return
+
+It was wrong in both directions. It counted garbage as copies, and so announced 7 copies for 30. And until the shards had counted their single copies, it took every stored copy for an object, which can double the figure.
+It now subtracts the deletion queues (209 announced for 200), and says "at most" in the second case. The buckets' counters were no alternative for the count, since they include inline objects.
+
+## Dry runs and shells during the outage
+
+Both failed after 36 s, because their snapshot waited for both sites. Reading without a snapshot would have been a second implementation of globs, sidecars and tables.
+Only the request itself reads such a snapshot, so its entries now need a majority, like a read; if a forced recovery loses the pins, the request fails. A dry run keeps its table in memory.
+A shell's local asset is an upload, and still needs both sites.

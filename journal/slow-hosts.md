@@ -70,5 +70,32 @@ So each node now reports the median delay of its heartbeats, from their due time
 | Exact latencies in heartbeats | Not built. Every heartbeat would change the liveness table, so they are rounded to powers of two |
 | Avoid every outlier | Not built. Two overloaded gateways would pass their load back and forth, so a group with mostly slow nodes has none |
 
-`scripts/measure-slow-node`, one run each on a machine with a load average of 160, at 100 writes a second: the p99 was 46 ms before and 38 ms from 10 s after a gateway was slowed, and 37 and 38 ms with a pausing leader.
-Both were named in the status. The jobs of those runs took 2 to 12 s against 3 to 5 s before, which that machine's noise leaves undecided. A slow storage node and a slow scheduler have not been timed.
+A first script, one run each on a machine with a load average of 160, at 100 writes a second: the p99 was 46 ms before and 38 ms from 10 s after a gateway was slowed, and 37 and 38 ms with a pausing leader.
+Both were named in the status. The jobs of those runs took 2 to 12 s against 3 to 5 s before, which that machine's noise leaves undecided.
+
+## Under the main job
+
+`scripts/measure-operations` on a 32-core machine: 200,000 inputs beside 1,500 writes a second, from about 10 s after the fault began, with every answer verified. One run each, on two machines.
+On the first, the host took much of the CPU time during the runs without a fault, so the baseline is the second's. No write failed.
+
+| Fault | Job, s | Write p99, ms | `slow_cause` | Machine |
+| --- | --- | --- | --- | --- |
+| None, two runs | 2.26, 1.84 | 66, 48 | | 2 |
+| A tenth of the time: gateway | 2.19 | 62 | `delayed` | 2 |
+| Metadata node | 1.99 | 51 | `delayed` | 1 |
+| Storage node | 2.15 | 46 | `delayed` | 1 |
+| Scheduler | 2.38 | 60 | `delayed` | 1 |
+| Paused for 2 s in 4: metadata node | 2.41 | 75 | `flapping` | 1 |
+| Storage node | 2.36 | 66 | `flapping` | 1 |
+| Paused for 0.7 s in 2: gateway | 2.33 | 62 | `flapping` | 1 |
+| File system frozen for 100 ms after each 10: metadata node | 1.90 | 50 | `late_ticks` | 2 |
+| Storage node | 1.93 | **182** | **None** | 2 |
+
+A flapping scheduler, and a job that was already running when its node became slow, have not been timed. Two changes preceded these runs, and neither was timed by itself:
+
+- **Short pauses.** A pause below the liveness timeout delays one heartbeat in six, which moves no median. A node now counts the heartbeats that were answered 0.4 to 1.2 s late, and four more than its peers' make it flap.
+- **Writes.** Only syncs were timed, and on a frozen file system it is the write that waits. A sample now includes the longest write before its sync.
+
+The second was not enough (N690). The storage node was named on the first machine and not on the second. The probable cause is that several fast syncs fit between two stalls, and the median counts syncs, not time.
+The commit "Find a disk slow if stalls fill most of its time" reports the stalls once they fill half of a second. It named the node in one run on an overloaded machine, where the old rule did not.
+It was removed because its threshold can separate two equally overloaded nodes, and its false positives were not measured. Comparing the stalled shares themselves would have no such threshold.
