@@ -88,3 +88,7 @@ The model's test cannot pass as it is written: its clients never give up, and th
 
 **A rig that failed.** Six one-core servers on a quiet 32-core machine confirmed 10,000 to 18,500 PUTs a second in a closed loop of 3 s. With SDK clients at twice that and no retry quota, both builds fell below a third of it, and neither
 had recovered after 14 s. But the machine used 18 to 21 cores on average, of which the servers had 9, so the clients were probably saturated too. It decided nothing.
+
+**Why accepts are still not paced (reasoned).** Clients in an open loop send each attempt whether it is refused at once or after a second, so only the kernel's queue can take refusals off the gateway's cores.
+That needs a bound on connections and a wait before each refusal. The excess then stays in the clients instead of failing: after 6 s at twice the capacity, a load of half the capacity needs 12 s to drain it, and
+reads and health checks on new connections wait behind it. That trades the rate during an overload for the latency after it.

@@ -1,0 +1,60 @@
+# Sorted rows, a cache of written objects, and what else a write could lose
+
+## Problem
+
+After [the garbage log](garbage-log.md), an overwrite cost 0.82 times what it did in version 3, and a new key no less. In `BenchmarkApplyChurn`, the skip lists of Pebble's
+batch and memtable were 21% of the CPU and the one point read 16%. Both are mostly cache misses, and five replicas pay them.
+
+## Each change
+
+The builds ran at the same time on four cores, so that they met the same noise. The machine's load average was 150 to 240, and its host took up to a third of the CPU. Trust only the ratios within a column.
+
+| Step, added to those above | CPU for a PUT with its deletion, µs: two series of three | |
+| --- | --- | --- |
+| Before | 121, 119, 118 | 89, 101, 110 |
+| Rows collected in a hash table, and added in key order | 100, 103, 110 | |
+| A direct-mapped cache of written objects, and a sort of integers instead of keys | 64, 71, 64 | 55, 59, 66 |
+| Sets of four tagged slots, and a cache that keeps its rows when it grows | | 50, 56, 59 |
+
+The second step alone gained 5 and 9% in two other pairs. The benchmark changes only keys of the last 30 s, which is the cache's best case.
+
+**The buffer.** [Sorting a finished batch](metadata-write-cost.md#tried-or-considered-and-not-kept) had gained nothing, because the rows were already in the batch's skip list. Now they reach it in order, which is its fast path,
+and a row that a batch rewrites is inserted once. An iterator or a range deletion flushes the buffer first, so no caller changed. Batches grew from 128 to 256 KiB, and to 768 KiB on standbys; their age is still 200 ms.
+
+**The cache** is a ring of bytes, so a put costs a sequential copy and one slot, and the collector nothing. The first size, 8 MiB for each replica, held a little less than 30 s of `BenchmarkSteadyState`, and a ring that is too small hits nothing.
+It is now 256 MiB divided by the shards. That memory is in addition to `--metadata-cache`, and is taken only as objects are written.
+
+**The orphan sweep** looked up both copies of every write, at 7 to 13 µs each in a shard of 8 million records. One iterator takes 4 µs a copy for 4 neighbouring copies, 1.3 µs for 16, and 0.4 µs for 400.
+Ascending seeks alone gained only a quarter: Pebble repositions every level. A copy that the pass does not find is still looked up, because that answer deletes bytes.
+
+**One wake-up for a PUT.** Its goroutine woke for each copy and for the record. It now waits for the record, unless the chain fails or is slow. `selectgo` was 5% of the gateway before and after, so no gain is established.
+
+## On a cluster
+
+CLUSTER
+
+## A full shard
+
+`BenchmarkSteadyState` with 8 million records and nine simulated minutes took 120 instead of 137 µs for each PUT. Its overwrites are of old keys, which no cache has. Compactions are 45% of the rest, and those reads 15%.
+No option of Pebble changed that by more than the noise. Each group of rows ran at once:
+
+| Option | CPU, µs | Table bytes |
+| --- | --- | --- |
+| The product's, before the cache; MinLZ; blocks of 16 KiB | 149; 163; 196 | 3,007; 2,982; 4,745 |
+| The product's; blocks of 8 KiB; no compactions for tombstone density; an L0 threshold of 16 | 124; 123; 123; 119 | 3,009; 3,156; 2,981; 2,653 |
+| A flush every 15 s, as now; every 45 s | 122; 110 | 3,164; 2,394 |
+
+The last needs a checkpoint of the log every 384 MiB instead of 128. It was not taken, because a restart would replay three times as much.
+
+## Tried or considered, and not kept
+
+The first three ran beside an unchanged cluster on the same four cores, once each, at 1,400 PUTs a second. That rate is too low to show a few percent. CPU of gateway, metadata and storage for each PUT, in µs:
+
+| Option | Result |
+| --- | --- |
+| Profile-guided optimization | 309, 554, 107 against 294, 564, 113. A build takes five more CPU minutes |
+| Huge pages for both heaps | 327, 584, 124 against 302, 567, 113. For Pebble's memory alone, 2 to 6% of `BenchmarkApplyChurn` |
+| No read by `net/http` in the background of a request | 309 against 310 in the gateway, and a disconnection would cancel nothing |
+| A server of our own for HTTP/1.1 | Not built. `net/http` outside the handler is 27% of the gateway, half of it system calls that would remain: about 6% of a write, for a second parser of untrusted input |
+| The proposer reads the replaced row, and the entry carries it | Not built. It would save four of five reads of old keys, about 12% of a full shard's replica. But one damaged replica could then change all five alike, which the state hash could not detect |
+| A witness without a database; standbys that ingest tables | Not built, for [the same reasons](garbage-log.md#not-built). A cheaper apply has made their gain smaller |
