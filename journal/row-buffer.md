@@ -31,7 +31,21 @@ Ascending seeks alone gained only a quarter: Pebble repositions every level. A c
 
 ## On a cluster
 
-CLUSTER
+`dev up` on a 32-core VM, `mobula bench write --size 4096 --rate 0 --concurrency 2048 --warmup 3s --duration 6s --costs` on the same cores, versions alternating. The later one also has
+the chain, the garbage log and unrelated changes. The host took CPU time away in the first pair. CPU of gateways, metadata and storage for each PUT, in µs:
+
+| Load | Version 3 (9bceb7b) | Now | Gateway; metadata; storage, last pair | PUTs a second, medians |
+| --- | --- | --- | --- | --- |
+| New keys | 605, 464, 463 | 502, 472, 447 | 245; 137; 80 and 242; 135; 69 | 37,400 and 37,900 |
+| `--overwrite-fraction 0.9` | 725, 686, 708 | 539, 510, 519 | 291; 337; 79 and 246; 201; 71 | 25,000 and 36,900 |
+| New keys, `--delete-after 2s` | 720, 669, 649 | 575, 552, 550 | 261; 314; 73 and 262; 215; 72 | 28,100 and 33,900 |
+| One deletion: the difference from new keys, over 0.9 | 128, 228, 207 | 81, 89, 114 | | |
+
+So a new key costs what it did, an overwrite 0.73 times, and a deletion about 0.4 to 0.55 times in the quiet pairs. Those deletions are in DeleteObjects requests; a single DELETE adds a gateway's cost of a request, and was not measured.
+The aims of 0.6 and 0.4 for the first two are missed. All keys of these runs are in the cache.
+
+**The gateway is now more than half of a write,** and no change of the shard reaches it. It switches context 2.1 times for each PUT here, against 0.8 on four saturated cores, where all profiles above were taken.
+The guess is that each goroutine that becomes runnable wakes one of 32 idle threads. The next step is a profile on such a machine, and runs with a lower `GOMAXPROCS` and without the background read. None was obtained.
 
 ## A full shard
 

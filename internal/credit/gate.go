@@ -60,7 +60,9 @@ type waiter struct {
 
 // NewGate returns the gate of one of the budget's replicas.
 func (b *Budget) NewGate() *Gate {
-	return &Gate{budget: b, floorFactor: 1, ceilingFactor: math.Inf(1), inFlightLimit: maxInFlightCost, updateTime: time.Now()}
+	return &Gate{
+		budget: b, floorFactor: 1, ceilingFactor: math.Inf(1), inFlightLimit: maxInFlightCost, updateTime: time.Now(),
+	}
 }
 
 // NewReconciliationGate returns a replica's gate for the scans that all storage nodes make after a restart. Those would

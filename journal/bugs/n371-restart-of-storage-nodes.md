@@ -52,5 +52,7 @@ The scrub after a start takes up to twenty times as long.
 | With the scrub's share | 546, 577, 301, 782; 1,221 in 6 s |
 | And one page at a time for each replica, instead of six | 543 in 6 s |
 
-The p99 before the restart varied from 61 to 2,392 ms, so these runs do not show a factor of 1.5. Processes that share a core each claim the same spare CPU, and the rig overstates their credit.
+With small pages and the ceiling, one run on a quiet machine gave 25 ms before the restart and 161 ms in the 6 s after it, in which 20 starting processes share the gateways' core. One at a load average of 160 to 220 gave 1,981 and 8,864 ms.
+
+In the table's runs, the p99 before the restart varied from 61 to 2,392 ms, so these runs do not show a factor of 1.5. Processes that share a core each claim the same spare CPU, and the rig overstates their credit.
 The cluster of 476 nodes was not run again.
