@@ -115,6 +115,11 @@ func joinResults(count int, done func(isSuccess bool)) (addResult func(isSuccess
 
 // sendChain sends the far copies also if a near node fails or is slow, since an unstaged commit can use them.
 func (s *Service) sendChain(batch *copyBatch) {
+	s.sendChainWithTimeout(batch, s.storeLatency.getHedgeDelay()/2)
+}
+
+// sendChainWithTimeout attests nothing if the near nodes take longer than nearTimeout.
+func (s *Service) sendChainWithTimeout(batch *copyBatch, nearTimeout time.Duration) {
 	chain := batch.chain
 	// The mutex keeps the far step from changing the copies while they are encoded for a near node.
 	var state struct {
@@ -145,7 +150,7 @@ func (s *Service) sendChain(batch *copyBatch) {
 	}
 	state.Lock()
 	defer state.Unlock()
-	chain.timer = time.AfterFunc(s.storeLatency.getHedgeDelay()/2, func() { sendFar(false) })
+	chain.timer = time.AfterFunc(nearTimeout, func() { sendFar(false) })
 	for _, small := range batch.copies {
 		small.IsProvisional = true
 	}

@@ -26,10 +26,15 @@ func (s *Service) AddToBatch(small *blobpb.SmallCopy) (nodes []rpc.NodeID, waitF
 }
 
 // RunChain sends small to nodes in a chain, and reports whether all copies are attested.
-func (s *Service) RunChain(small *blobpb.SmallCopy, nodes ...rpc.NodeID) (isAttested bool) {
+// With waitsForNearNodes, a slow near node does not end the chain.
+func (s *Service) RunChain(small *blobpb.SmallCopy, waitsForNearNodes bool, nodes ...rpc.NodeID) (isAttested bool) {
 	batch := &copyBatch{nodes: nodes, chain: s.newChain(nodes), content: allocateBuffer(int64(len(small.Data)))}
 	batch.addCopy(small, make(chan copyOutcome, maxCopiesInFlight))
-	s.sendChain(batch)
+	if waitsForNearNodes {
+		s.sendChainWithTimeout(batch, time.Hour)
+	} else {
+		s.sendChain(batch)
+	}
 	<-batch.chain.ended
 	return batch.chain.isAttested
 }

@@ -70,9 +70,9 @@ func (f *stagingFixture) storeCopy(name string, id *blobpb.WriteID, content stri
 	return incarnation
 }
 
-// runChain stores the copies as the gateway in east does.
+// runChain stores the copies as the gateway in east does, however long its near node takes.
 func (f *stagingFixture) runChain(id *blobpb.WriteID, content string) (isAttested bool) {
-	return f.east.RunChain(newSmallCopy(id, content), rpc.ComputeNodeID(westStore), rpc.ComputeNodeID(eastStore))
+	return f.east.RunChain(newSmallCopy(id, content), true, rpc.ComputeNodeID(westStore), rpc.ComputeNodeID(eastStore))
 }
 
 func (f *stagingFixture) putObject(ctx context.Context, key, content string, condition *metadatapb.Condition) error {
@@ -358,7 +358,7 @@ func TestChainAttestsNothingWhileOneNodeIsSilent(t *testing.T) {
 			f := newStagingFixture(t)
 			ticket, node := f.east.Metadata.OpenTicket(0), rpc.ComputeNodeID(answering)
 			f.cutLinks("east-gateway-1", silent)
-			require.False(t, f.runChain(ticket.ID, "new"))
+			require.False(t, f.east.RunChain(newSmallCopy(ticket.ID, "new"), false, node, rpc.ComputeNodeID(silent)))
 			stored := &blobpb.Copy{Node: uint32(node), Id: ticket.ID}
 			presence := f.east.Blobs.ProbeCopy(t.Context(), stored, f.east.Blobs.GetIncarnation(node), nil)
 			require.Equal(t, blobpb.Presence_PRESENCE_UNATTESTED, presence)
