@@ -155,3 +155,18 @@ Both ran on that day, which makes them the probable cause. One client's jobs now
 
 `TestReservations` once found a file lost that it had just staged with two copies in each site. The cause was found by reading, and not reproduced: the test's change of the bucket starts an audit,
 which counted the staged file's copies by the hidden bucket that holds it, and removed two as surplus. Its task would have run again. A staged file now keeps as many as it has in each site. The test is unchanged.
+
+## A full run on a saturated machine
+
+Eleven tests failed in a run during which other work left no idle time for minutes, and the hypervisor withheld a fifth of it.
+
+| Test | Cause | Change, and why it is as strict |
+| --- | --- | --- |
+| Five tests of staged writes | Their set-up required a chain to be attested, which a near node rightly prevents if it takes over half the hedge delay | The set-up waits for that node. The test of a silent node keeps the real timeout |
+| `TestPlanOfASiteReturnLeavesOutGarbage` | One copy more than expected, probably from a hedged write | One node of each site runs during the writes. The counts are unchanged |
+| `TestJobsOnAHealthyCluster` | A retry reused nothing. Chromium, started outside the suite as root, had created `/usr/lib/chromium/extensions` in those minutes | None: the product is right |
+| `TestMetadataOutageExpiresNoTask` | K40: eight retries before the outage | It no longer runs beside the package's other tests, which makes the stall rarer and not impossible |
+| Three more tests of jobs | A metadata request exceeded its deadline | None |
+
+`TestCohortLacksSpace` also timed out once on four busy cores: one wait of 60 s covered a task's 30 s without space and its seven further attempts. Each now has its own wait.
+Eight internal packages ran with `-race`: five passed, `cluster` and `metadata` had one timeout each, and `blob` was stopped after five minutes. None reported a race.

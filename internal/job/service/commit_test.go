@@ -90,8 +90,8 @@ func TestOutputThatFitsOnNoNodeFailsItsTask(t *testing.T) {
 }
 
 // While no write can be confirmed, finished attempts wait and none is repeated.
+// The test is not parallel, because a stall of this process for 2 s also causes retries.
 func TestMetadataOutageExpiresNoTask(t *testing.T) {
-	t.Parallel()
 	require.Zero(t, newGatedFixture(t).countRetriesAcrossMetadataOutage(func(string) {}))
 }
 
