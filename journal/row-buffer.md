@@ -72,3 +72,9 @@ The first three ran beside an unchanged cluster on the same four cores, once eac
 | A server of our own for HTTP/1.1 | Not built. `net/http` outside the handler is 27% of the gateway, half of it system calls that would remain: about 6% of a write, for a second parser of untrusted input |
 | The proposer reads the replaced row, and the entry carries it | Not built. It would save four of five reads of old keys, about 12% of a full shard's replica. But one damaged replica could then change all five alike, which the state hash could not detect |
 | A witness without a database; standbys that ingest tables | Not built, for [the same reasons](garbage-log.md#not-built). A cheaper apply has made their gain smaller |
+
+## Ten minutes
+
+15,000 PUTs a second were not run. A stand-in of six servers and a witness on four shared cores was offered 600 a second for ten minutes, with 90% deleted after 30 s. A test suite saturated the machine for the first eight,
+in which 81,740 PUTs failed, so it says nothing about latency. The whole rate returned with the cores, at a p99 of 169 and then 84 ms. Every key read back, one server's memory stayed between 340 and 510 MB,
+and the deletion queues had 806 to 2,324 copies in the last four minutes.
