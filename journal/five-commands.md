@@ -16,3 +16,28 @@ The main job is timed with five commands, because its first headline held only f
 | `scan-awk` | 320 | 3.44, 3.47, 3.44 | 52, 53, 49 | 5.78, 6.23, 6.58; 63 to 67 |
 
 [writes-beside-jobs.md](writes-beside-jobs.md) explains those p99s. On another such guest, that build gave `filter` 1.89 and 2.72 s with a p99 of 64 and 92 ms, and `scan` 1.41 s with 227.
+
+## At 686af622
+
+The same benchmark on new clusters, three runs, every answer verified. **The host was contended:** the last column is the share of the vCPUs' time that it took during each job.
+Neither version 3 nor `xargs` ran beside these, and `scan-awk` was not run.
+
+| Command | Inputs | Seconds | Write p99, ms | Stolen, % |
+| --- | --- | --- | --- | --- |
+| `filter` | 200,000 | 3.08, 2.71, 2.74 | 87, 83, 73 | 14, 15, 16 |
+| The same inputs again | | 2.36, 2.48, 2.21 | 104, 74, 63 | 5, 17, 11 |
+| `python` | 200,000 | 17.6, 13.9, 13.8 | 73, 58, 62 | 15, 7, 8 |
+| `bash` | 15,000 | 5.84, 6.92, 4.89 | 39, 69, 41 | 1, 4, 0 |
+| `files` | 30,000 | 1.10, 1.11, 1.13; on stdout 0.76, 0.75, 0.78 | 76, 107, 69 | 0 |
+| `scan`, from the disk | 320 | 1.70, 1.61, 1.48 | 61, 48, 41 | 20, 10, 0 |
+
+The only undisturbed series of `filter` is from an earlier, instrumented build with the same Raft loop: six jobs on one cluster took 1.68 to 1.84 s, with a p99 of 45 to 53 ms. It did not verify the outputs.
+The p99 beside `files` was not traced.
+
+| Without writes beside them | |
+| --- | --- |
+| `job-burst` at 16 shards: the last job; GET p99, against 3 to 5 ms before | 3.3, 3.7, 3.5 s; 38, 43, 45 ms |
+| At 128 shards; only the last run was undisturbed | 8.3, 7.4, 5.5 s; 342, 265, 223 ms |
+| 200,000 objects by prefix | 2.14, 1.64, 2.06, 2.05, 1.58, 1.70 s |
+| As a table, alternating with those | 2.10, 2.17, 2.56, 2.51, 2.03, 1.97 s: 1.14 times by the medians, and 0.98 to 1.32 by pairs |
+| Of that, the submission | 0.52 to 0.63 s. No gain of the compressed pages shows in this noise |

@@ -46,7 +46,7 @@ the exit and spinning on kernel locks, so only fewer sandboxes could halve it.
 | **One node, which fetches the other inputs in its site** | Chosen for up to 32 inputs under 1 MiB, once a scheduler has claimed more jobs in a second than there are nodes. Long tasks spread after a second, and waiting ones after five. |
 | **One attempt at a time on a node with more jobs than launch slots** | Chosen too, while the queued tasks take under 250 ms together. Otherwise the one node would build ten. |
 
-Together they took the last job from 8.6 to 3.8 s and the sandboxes' CPU time to 38 s at 16 shards, and from 10.6 to 6.3 s at 128; one run each. They were not measured apart.
+Together they took the last job from 8.6 to 3.8 s and the sandboxes' CPU time to 38 s at 16 shards, and from 10.6 to 6.3 s at 128; one run each, on different guests. They were not measured apart.
 
 At 128 shards the metadata nodes are the limit, with 72 s: each job is three commands on 640 replicas, and several queries of each shard. On four loaded cores, 14% of their profile was the check for
 expired holds, which rebuilt a map at each change of a hold, and 3% sorting all buckets for each replica's look at the map. Both are gone. Fewer commands for a small job, or a barrier that

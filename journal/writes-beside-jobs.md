@@ -48,7 +48,7 @@ Inputs above 32 MiB are still read by their tasks, with readahead. No rotating d
 
 ## What remains: run queues
 
-Between 25 and 50 ms a write waits for a core, at each of its wake-ups. In a job of 1.8 s the nodes' threads were runnable but not running for 40 s, about 3,000 times for more than 2 ms. Nine tenths of the
+Between 25 and 50 ms a write waits for a core, at each of its wake-ups. In a job of 1.8 s the nodes' threads were runnable but not running for 45 s, about 3,400 times for more than 2 ms. Nine tenths of the
 longer waits ended behind another thread of normal priority, and not behind a task, while 17% of the cores were idle. A core that runs a task does not look idle to a waking thread.
 
 | Variant, each against 1.9 to 2.3 s and a p99 of 47 to 53 | Seconds | p99 | |
