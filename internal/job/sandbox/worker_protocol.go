@@ -58,6 +58,22 @@ func newProtocolFailure(format string, arguments ...any) *sandboxpb.Failure {
 	return failure
 }
 
+type workerAnswer struct {
+	// An ID consists of digits, so it may come back as a string or as a number.
+	ID      json.Number
+	Status  *int
+	Message json.RawMessage
+}
+
+// decodeAnswer uses a map, since package json would match a struct's fields without regard to case.
+func decodeAnswer(line []byte) (answer workerAnswer, err error) {
+	var fields map[string]json.RawMessage
+	err = json.Unmarshal(line, &fields)
+	answer.Message = fields["message"]
+	err = errors.Join(err, json.Unmarshal(fields["id"], &answer.ID), json.Unmarshal(fields["status"], &answer.Status))
+	return answer, err
+}
+
 // parseAnswer takes all that the worker has printed during the task with id. It returns the failure that the worker has
 // reported, or the one of a first line that is no answer.
 func parseAnswer(printed []byte, id string) (reported, violation *sandboxpb.Failure) {
@@ -65,14 +81,8 @@ func parseAnswer(printed []byte, id string) (reported, violation *sandboxpb.Fail
 	if string(printed) == `{"id": "`+id+`", "status": 0}`+"\n" || string(printed) == `{"id":"`+id+`","status":0}`+"\n" {
 		return nil, nil
 	}
-	var answer struct {
-		// An ID consists of digits, so it may come back as a string or as a number.
-		ID      json.Number     `json:"id"`
-		Status  *int            `json:"status"`
-		Message json.RawMessage `json:"message"`
-	}
 	line, rest, isComplete := bytes.Cut(printed, []byte("\n"))
-	err := json.Unmarshal(line, &answer)
+	answer, err := decodeAnswer(line)
 	if isValid := err == nil && answer.ID.String() == id && answer.Status != nil; !isValid || !isComplete {
 		return nil, newProtocolFailure(`the worker has printed %.200q on stdout, which is only for the line `+
 			`{"id": ID, "status": NUMBER} with its task's ID; write the output to output_file, and messages to stderr`, line)

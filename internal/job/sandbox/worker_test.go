@@ -139,6 +139,14 @@ func TestShortEncodingOfATaskLineEqualsTheCodecs(t *testing.T) {
 	}
 }
 
+func TestFieldsOfAnAnswerAreCaseSensitive(t *testing.T) {
+	reported, violation := parseAnswer([]byte(`{"id":7,"status":0,"Status":"PASS","ID":"sample"}`+"\n"), "7")
+	require.Nil(t, violation)
+	require.Nil(t, reported)
+	reported, _ = parseAnswer([]byte(`{"id":"7","status":1,"Status":0}`+"\n"), "7")
+	require.EqualValues(t, 1, reported.GetExitCode())
+}
+
 func TestWorkerCannotReachAnotherTaskThroughKeptFiles(t *testing.T) {
 	t.Parallel()
 	w := newFixture(t, Config{}).newWorker(Spec{})
