@@ -68,6 +68,8 @@ For a pipe GNU sort takes a buffer of a few MB, spills the rest in writes of 4 K
 Each line gets a prefix that encodes its keys in bytewise order, so one radix sort serves all options, and long equal prefixes cost no comparisons. The file holds only the lines, so it is no larger than the program's files.
 Copying the sorted lines was a fifth of the time. Loading 16 records ahead lets their cache misses overlap, and brought it to an eighth.
 
+The merge holds a line of each run, so 1.35 GB of lines of 900 KB exceeded a memory limit that GNU sort keeps. The stream now declines once the runs' largest records reach 8 MiB together.
+
 The suspended program cannot run after all, since its input is gone. If its output loses its reader, it is sent SIGPIPE, and one that ignores or blocks that signal is not suspended.
 
 ### What remains

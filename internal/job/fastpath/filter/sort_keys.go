@@ -26,7 +26,11 @@ type sortOrder struct {
 	isStable bool
 }
 
-const sequenceNumberBytes = 4
+const (
+	sequenceNumberBytes = 4
+	// maxKeyCount bounds the size of a record, in which each key may repeat the whole line.
+	maxKeyCount = 8
+)
 
 // parseSortOrder returns nil for a key with a character position, or with a letter other than n and r.
 func parseSortOrder(options optionValues, operands []string) *sortOrder {
@@ -38,7 +42,7 @@ func parseSortOrder(options optionValues, operands []string) *sortOrder {
 	if options.has('k') {
 		for text := range strings.SplitSeq(options['k'], valueSeparator) {
 			key, ok := parseSortKey(text, global)
-			if !ok {
+			if !ok || len(o.keys) == maxKeyCount {
 				return nil
 			}
 			o.keys = append(o.keys, key)

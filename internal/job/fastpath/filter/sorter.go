@@ -2,6 +2,7 @@ package filter
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -12,6 +13,8 @@ const (
 	SortRunBytes = 16 << 20
 	// minMergeBytes is the smallest such buffer, which bounds the number of runs.
 	minMergeBytes = 4 << 10
+	// maxMergedRecordBytes bounds the sum of each run's largest record, of which the merge holds up to four copies.
+	maxMergedRecordBytes = SortRunBytes / 2
 	// entryBytes is what a line costs besides its record.
 	entryBytes       = 32
 	sortedChunkBytes = 128 << 10
@@ -39,6 +42,8 @@ type Sorter struct {
 	createFile func() (SpillFile, error)
 	file       SpillFile
 	fileSize   int64
+	// mergedRecordBytes is the sum that maxMergedRecordBytes bounds.
+	mergedRecordBytes int
 	// cursors has one element for each run in file. After the input's end it is a heap of those with a line left.
 	cursors []*runCursor
 }
@@ -101,7 +106,10 @@ func (s *Sorter) addLine(line []byte) error {
 }
 
 func (s *Sorter) spillRun() (err error) {
-	if len(s.cursors) >= SortRunBytes/minMergeBytes {
+	compareSizes := func(first, second sortEntry) int { return cmp.Compare(first.size, second.size) }
+	largest := slices.MaxFunc(s.run.entries, compareSizes)
+	s.mergedRecordBytes += int(largest.size)
+	if len(s.cursors) >= SortRunBytes/minMergeBytes || s.mergedRecordBytes > maxMergedRecordBytes {
 		return errUnsortable
 	}
 	if s.file == nil {

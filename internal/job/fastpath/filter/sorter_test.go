@@ -100,7 +100,12 @@ func TestSorterRefusesWhatItCannotReproduce(t *testing.T) {
 		_, err := runSorter(newFileSorter(t, []string{"-n"}), []byte(input), func() int { return 4096 })
 		require.ErrorIs(t, err, errUnsortable)
 	}
-	sorter := newFileSorter(t, nil)
+	// The merge would hold a long line of each run.
+	sorter := newFileSorter(t, []string{"-k1"})
+	sorter.maxRunBytes = 1 << 10
+	require.ErrorIs(t, sorter.AddInput(bytes.Repeat([]byte(strings.Repeat("A", 900_000)+"\n"), 5)), errUnsortable)
+
+	sorter = newFileSorter(t, nil)
 	sorter.maxRunBytes = 1 << 10
 	require.NoError(t, sorter.AddInput(bytes.Repeat([]byte("line\n"), 1000)))
 	require.NoError(t, sorter.spillRun())
