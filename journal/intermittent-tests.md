@@ -163,10 +163,11 @@ Eleven tests failed in a run during which other work left no idle time for minut
 | Test | Cause | Change, and why it is as strict |
 | --- | --- | --- |
 | Five tests of staged writes | Their set-up required a chain to be attested, which a near node rightly prevents if it takes over half the hedge delay | The set-up waits for that node. The test of a silent node keeps the real timeout |
-| `TestPlanOfASiteReturnLeavesOutGarbage` | One copy more than expected, probably from a hedged write | One node of each site runs during the writes. The counts are unchanged |
+| `TestPlanOfASiteReturnLeavesOutGarbage` | A hedged write left a surplus copy. With the hedge delay patched to 1 ms, it failed again | One node of each site runs during the writes. The counts are unchanged |
 | `TestJobsOnAHealthyCluster` | A retry reused nothing. Chromium, started outside the suite as root, had created `/usr/lib/chromium/extensions` in those minutes | None: the product is right |
 | `TestMetadataOutageExpiresNoTask` | K40: eight retries before the outage | It no longer runs beside the package's other tests, which makes the stall rarer and not impossible |
 | Three more tests of jobs | A metadata request exceeded its deadline | None |
 
+With that delay of 1 ms, the present tests of `maintenance`, `object`, `node`, `cli`, `client` and both gateways passed, so they do not appear to depend on the absence of hedges.
 `TestCohortLacksSpace` also timed out once on four busy cores: one wait of 60 s covered a task's 30 s without space and its seven further attempts. Each now has its own wait.
 Eight internal packages ran with `-race`: five passed, `cluster` and `metadata` had one timeout each, and `blob` was stopped after five minutes. None reported a race.
