@@ -50,6 +50,7 @@ On a quiet guest the job took 20.4 s against 13.8 s, with the cores full. The st
 | `TextDetector` only for an output without a last newline | 0.6 |
 
 With these and cheaper chunks in the blob store, the job took 15.0 s against 14.6 s. The storage nodes had 32 CPU seconds.
+Later runs on another guest took 15.4 and 14.8 s against 16.9 and 16.7. Their first took 17.2 against 33.5, and reached a timeout before its lines were compared. On 32 cores one run took 8.9 s against 15.2, where the first build had taken 18.9 against 11.0.
 
 ### The pipe
 
