@@ -32,6 +32,10 @@ and no task may have failed, since `--allow-partial` would delete what that task
 
 Only jobs whose chains of `--reuse` meet count, so batches with the same commands can share a prefix. Listings keep the rule of version 3, where a run over a subset is usual. Each such job lists its prefix once more for each stage.
 
+**N660, files of removed jobs.** That check read the earlier jobs' results, which `job rm` and `job-retention` delete, so two sheets mixed again with exit status 0. Removing a job in the middle also cut the chain.
+A tombstone now keeps the reused and the retried job's IDs and its prefixes, and a removed job's files are those with its provenance outside its stdout directory. That takes a second listing, only if a connected job has been removed.
+Keeping the results instead would defeat the removal. Provenance alone for all jobs would miss a file that an unrelated job has rewritten with the same bytes. A removed job's files are still never deleted: a reducer's provenance lacks its group.
+
 **N349, stale sidecars.** All files had the time 2000-01-01, so that no index looked older than its data. That also hid the warning of samtools for an index that was stale.
 An input and its sidecars now have their objects' times, and the files of one task are published with one time. A task's description grows by 7 bytes.
 An index that was uploaded before its BAM now draws a false warning. On a kernel without overlay metacopy the time is set on the stored inode, which copies of an object share, so concurrent tasks over two such copies can see each other's.

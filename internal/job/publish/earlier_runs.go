@@ -12,6 +12,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const listingPageSize = 1000
@@ -25,6 +26,8 @@ type earlierRun struct {
 	isRelated bool
 	// hasSameMaps means that it has the leading maps of this job or of the reused one.
 	hasSameMaps bool
+	// isRemoved means that its results may be deleted, and that plan may have only the fields of a tombstone.
+	isRemoved bool
 }
 
 // listEarlierRuns returns those that isSelected accepts of the reused job and the other writers of the prefix.
@@ -52,14 +55,14 @@ func (p *Publisher) listEarlierRuns(
 			if err != nil {
 				return err
 			}
-			if !p.hasSamePrefix(record.GetPlan()) || record.Removed {
+			if !p.hasSamePrefix(record.GetPlan()) {
 				continue
 			}
 			rootID, err := p.findRootID(ctx, id, rootIDs)
 			if err != nil {
 				return err
 			}
-			run := &earlierRun{plan: record.Plan, isRelated: rootID == ownRootID}
+			run := &earlierRun{plan: record.Plan, isRelated: rootID == ownRootID, isRemoved: record.Removed}
 			if digest := run.plan.MapDigest; len(digest) > 0 {
 				run.hasSameMaps = bytes.Equal(digest, p.plan.MapDigest) || bytes.Equal(digest, reused.GetPlan().GetMapDigest())
 			}
@@ -90,16 +93,26 @@ func (p *Publisher) findRootID(ctx context.Context, id string, rootIDs map[strin
 }
 
 // listOtherWriters returns the other jobs that have objects under the prefix which are none of this job's files.
-// A cancellation ends the listing, since the prefix may be large, and the next such job finds the rest.
 func (p *Publisher) listOtherWriters(ctx context.Context, current *currentFiles) (map[string]bool, error) {
 	writerIDs := map[string]bool{}
 	var mutex sync.Mutex
-	recordWriter := func(file *targetFile) error {
+	err := p.visitOtherOutputs(ctx, current, func(_ FileLocation, origin *metadatapb.Provenance) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		writerIDs[origin.JobId] = true
+	})
+	return writerIDs, err
+}
+
+// visitOtherOutputs calls visit concurrently for the other jobs' objects under the prefix that current does not name.
+// A cancellation ends the listing, since the prefix may be large, and the next such job finds the rest.
+func (p *Publisher) visitOtherOutputs(
+	ctx context.Context, current *currentFiles, visit func(FileLocation, *metadatapb.Provenance),
+) error {
+	visitFile := func(file *targetFile) error {
 		stored, err := findObject(ctx, p.objects, file.FileLocation)
-		if id := stored.GetAttributes().GetProvenance().GetJobId(); id != "" && id != p.plan.Id {
-			mutex.Lock()
-			defer mutex.Unlock()
-			writerIDs[id] = true
+		if origin := stored.GetAttributes().GetProvenance(); origin.GetJobId() != "" && origin.JobId != p.plan.Id {
+			visit(file.FileLocation, origin)
 		}
 		return err
 	}
@@ -113,7 +126,7 @@ func (p *Publisher) listOtherWriters(ctx context.Context, current *currentFiles)
 			return err
 		})
 		if err != nil {
-			return writerIDs, ignoreDeletedBucket(err)
+			return ignoreDeletedBucket(err)
 		}
 		var others []*targetFile
 		for _, stored := range listing.Objects {
@@ -121,8 +134,8 @@ func (p *Publisher) listOtherWriters(ctx context.Context, current *currentFiles)
 				others = append(others, &targetFile{FileLocation: FileLocation{p.plan.PublishBucket, stored.Key}})
 			}
 		}
-		if err := p.visitFiles(ctx, others, recordWriter); err != nil || !listing.Truncated || record.GetCancelRequested() {
-			return writerIDs, ignoreDeletedBucket(err)
+		if err := p.visitFiles(ctx, others, visitFile); err != nil || !listing.Truncated || record.GetCancelRequested() {
+			return ignoreDeletedBucket(err)
 		}
 		options.StartAfter = listing.NextStartAfter
 	}

@@ -40,7 +40,8 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error
 	// A reducer that lacks a failed task's output may also lack files for that reason alone.
 	if replacesRuns = replacesRuns && (stage == 0 || !current.hasFailure); err == nil && replacesRuns {
 		var reused []*earlierRun
-		reused, err = p.listEarlierRuns(ctx, current, func(run *earlierRun) bool { return p.repeatsStage(run, stage) })
+		isReplaced := func(run *earlierRun) bool { return !run.isRemoved && p.repeatsStage(run, stage) }
+		reused, err = p.listEarlierRuns(ctx, current, isReplaced)
 		runs = append(runs, reused...)
 	}
 	for _, run := range runs {

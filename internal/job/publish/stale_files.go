@@ -9,6 +9,10 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const maxListedStaleFileCount = 10
@@ -29,12 +33,15 @@ func (p *Publisher) DescribeStaleFiles(ctx context.Context) (string, error) {
 	}
 	var urls []string
 	var mutex sync.Mutex
+	addLocation := func(location FileLocation) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		urls = append(urls, location.String())
+	}
 	recordStaleFile := func(file *targetFile) error {
 		stored, err := findObject(ctx, p.objects, file.FileLocation)
 		if file.isPublishedAs(stored) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			urls = append(urls, file.FileLocation.String())
+			addLocation(file.FileLocation)
 		}
 		return ignoreDeletedBucket(err)
 	}
@@ -49,8 +56,38 @@ func (p *Publisher) DescribeStaleFiles(ctx context.Context) (string, error) {
 			}
 		}
 	}
+	// This follows the scans, so that it also covers a job whose results were deleted during them.
+	if err := p.visitRemovedRunFiles(ctx, current, runs, addLocation); err != nil {
+		return "", err
+	}
 	slices.Sort(urls)
 	return formatStaleFiles(slices.Compact(urls), p.plan.Id), nil
+}
+
+// visitRemovedRunFiles calls visit concurrently for the published files of the removed jobs among runs that current
+// does not name. A removed job has no results, so the objects' provenance identifies its files.
+func (p *Publisher) visitRemovedRunFiles(
+	ctx context.Context, current *currentFiles, runs []*earlierRun, visit func(FileLocation),
+) error {
+	outputRootByJobID := map[string]string{}
+	for _, run := range runs {
+		var record *jobpb.Record
+		if err := p.retry(func() (err error) { record, err = p.findRecord(ctx, run.plan.Id); return err }); err != nil {
+			return err
+		}
+		if record.GetRemoved() {
+			outputRootByJobID[run.plan.Id] = jobplan.GetOutputRoot(run.plan)
+		}
+	}
+	if len(outputRootByJobID) == 0 {
+		return nil
+	}
+	return p.visitOtherOutputs(ctx, current, func(location FileLocation, origin *metadatapb.Provenance) {
+		// The job's stdout outputs may also lie under the prefix.
+		if root, isRemoved := outputRootByJobID[origin.JobId]; isRemoved && !strings.HasPrefix(location.Key, root) {
+			visit(location)
+		}
+	})
 }
 
 func formatStaleFiles(urls []string, jobID string) string {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -100,10 +101,21 @@ func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 		usage = &jobpb.Progress{CpuUs: record.Progress.CpuUs}
 	}
 	return job.PutRecord(ctx, records, &jobpb.Record{
-		OwnerName: record.OwnerName, SubmittedUnixMs: record.SubmittedUnixMs, Progress: usage,
-		Revision: record.Revision, Plan: getProvenancePlan(record.Plan), State: record.State, RequestDigest: record.RequestDigest,
+		OwnerName: record.OwnerName, SubmittedUnixMs: record.SubmittedUnixMs, Progress: usage, RetryOfId: record.RetryOfId,
+		Revision: record.Revision, Plan: getTombstonePlan(record.Plan), State: record.State, RequestDigest: record.RequestDigest,
 		Removed: record.Removed, PinOwnerId: record.PinOwnerId, PinsExpired: true, CleanedUp: true, ProvenanceCommands: listProvenanceCommands(record),
 	})
+}
+
+// getTombstonePlan returns the provenance of plan, and the fields by which publish.DescribeStaleFiles finds its files.
+func getTombstonePlan(plan *jobpb.Plan) *jobpb.Plan {
+	kept := getProvenancePlan(plan)
+	kept.ReusedJobId = plan.ReusedJobId
+	if plan.PublishBucket != nil {
+		kept.PublishBucket = &clusterpb.Bucket{Id: plan.PublishBucket.Id}
+		kept.PublishPrefix, kept.OutputPrefix = plan.PublishPrefix, plan.OutputPrefix
+	}
+	return kept
 }
 
 // releasePins releases the record's snapshot, if it owns one, unless a retry still needs it.

@@ -49,7 +49,7 @@ func (s *Service) CompleteProvenance(ctx context.Context, origin *metadatapb.Pro
 	return nil
 }
 
-// getProvenancePlan returns the part of a plan that the record of a removed job keeps.
+// getProvenancePlan returns the part of a plan that CompleteProvenance reports, also for a removed job.
 func getProvenancePlan(plan *jobpb.Plan) *jobpb.Plan {
 	kept := &jobpb.Plan{
 		Id: plan.Id, Init: truncateText(plan.Init, maxProvenanceBytes), Limits: plan.Limits, Sidecars: plan.Sidecars,

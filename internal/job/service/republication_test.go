@@ -113,6 +113,48 @@ func TestReuseFailsWhileThePrefixHasFilesOfAnotherSheet(t *testing.T) {
 	f.runToEnd(newSpec("a\nb\n", status.ID), api.JobSucceeded)
 }
 
+func TestReuseFailsWhileThePrefixHasFilesOfARemovedJob(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	merge := api.Phase{Type: api.ReduceFiles, Command: `echo >"$MOBULA_OUTPUT_DIR/$sample.bam"`, GroupBy: "sample"}
+	newSpec := func(rows, reusedID string) api.JobSpec {
+		spec := f.newTableSpec("sample\n"+rows, mapPhase(`echo >"$MOBULA_OUTPUT_DIR/$sample.lane"`), merge)
+		spec.Publish, spec.Overwrite, spec.Reuse = f.getURL("published/"), true, reusedID
+		spec.Output = spec.Publish + "stdout/"
+		return spec
+	}
+	staleList := ": " + f.getURL("published/typo.bam") + ", " + f.getURL("published/typo.lane") + ";"
+	requireStaleFiles := func(reusedID string) string {
+		status := f.runToError(newSpec("a\nb\n", reusedID))
+		require.Contains(t, status.Error, staleList)
+		return status.ID
+	}
+	removeJobs := func(ids ...string) {
+		for _, id := range ids {
+			require.NoError(t, f.jobs.RemoveJob(t.Context(), f.user, id))
+		}
+	}
+	// The files of an unrelated job, those under another --publish prefix, and stdout outputs do not count.
+	unrelated, _ := f.runToEnd(newSpec("batch\n", ""), api.JobSucceeded)
+	first, _ := f.runToEnd(newSpec("a\ntypo\n", ""), api.JobSucceeded)
+	nestedSpec := newSpec("a\n", first.ID)
+	nestedSpec.Publish += "nested/"
+	nested, _ := f.runToEnd(nestedSpec, api.JobSucceeded)
+	secondID := requireStaleFiles(first.ID)
+	retryID := f.retryJob(secondID, api.Limits{})
+	f.waitForStatus(retryID, func(status *api.JobStatus) bool { return status.State.IsFinal() })
+	thirdID := requireStaleFiles(retryID)
+	// The chain to the first job leads through a removed retry and a removed job with --reuse.
+	removeJobs(retryID, secondID)
+	requireStaleFiles(thirdID)
+	removeJobs(first.ID, unrelated.ID, nested.ID)
+	lastID := requireStaleFiles(thirdID)
+	// A client's object does not count either.
+	f.putObjects(map[string]string{"published/typo.bam": "\n"})
+	require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, "published/typo.lane", nil))
+	f.runToEnd(newSpec("a\nb\n", lastID), api.JobSucceeded)
+}
+
 func TestRetryDeletesTheFilesThatItsTasksNoLongerHave(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))

@@ -1,7 +1,9 @@
 package service_test
 
 import (
+	"errors"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
@@ -12,12 +14,36 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func (f *fixture) retryJob(id string, limits api.Limits) string {
 	retryID, err := f.jobs.RetryJob(f.Context(), f.user, id, &api.RetryRequest{Limits: limits})
 	require.NoError(f, err)
 	return retryID
+}
+
+// The test compares the copies' IDs, since a task on a full store fails with OutOfSpace only after 30 s.
+func TestKnownBugRetryStoresAKeptOutputAgain(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(2)
+	spec := f.newSpec(mapPhase(`read n; [ $n = 000 ]; head -c 1M /dev/urandom`))
+	first, firstResults := f.runToEnd(spec, api.JobFailed)
+	retry, retryResults := f.waitForEnd(f.retryJob(first.ID, api.Limits{}), api.JobFailed)
+	require.EqualValues(t, 1, retry.ReusedCount)
+	listCopyIDs := func(result *api.TaskResult) (ids []string) {
+		for _, stored := range f.getObject(strings.TrimPrefix(result.Output, f.getURL(""))).Blob.Copies {
+			ids = append(ids, stored.Id.String())
+		}
+		require.NotEmpty(t, ids)
+		return ids
+	}
+	var violation error
+	if !slices.Contains(listCopyIDs(firstResults[0]), listCopyIDs(retryResults[0])[0]) {
+		violation = errors.New("the retry has stored new copies of the output that it kept")
+	}
+	testenv.ExpectBug(t, "N661", violation)
 }
 
 func TestRetryReplacesOnlyTheFilesOfItsPredecessors(t *testing.T) {
