@@ -69,3 +69,32 @@ The fixes above were tested only in simulation, and the tail that they address n
 2. Does `scan` scale, and is the paced reconciliation enough after all storage nodes restart?
 3. Does `filter` reach 1 s with `--min-job-cpu-percent 40`, and what does that cost the writes?
 4. How near is `job cat` to a plain TCP stream between the same machines, and do 400 simultaneous small jobs end within 5 s beside the main job?
+
+## The second run
+
+Commit 686af622 on a new set of machines, held for 20 minutes, without version 3. This set was noisier: in every job but one the hypervisor took 1.8 to 3.1 cores of some metadata host.
+Without a job the write p99 was 166 ms. No write failed.
+
+| Run | Job, s | Write p99, ms |
+| --- | --- | --- |
+| `filter` | 2.21, 1.99, 1.41 | 376, 416, 226 |
+| `bash` | 3.33 | 377 |
+| `python`, twice | 6.36, 2.54 | 2,720, 180 |
+| `files`; on stdout | 7.20; 2.52 | 388; 237 |
+| `scan` of 480 inputs, from the disk and again | 0.83, 0.68 | 242, 178 |
+| `filter` with the kills | 4.07 | 1,019; longest 1,449 |
+| `filter` beside 400 small jobs | 2.28; the last small job 3.1 | 412; a GET's was 83, and 35 before |
+| All storage nodes killed and started | | 1,556 for 4 s, then 177 to 329; 128 to 153 before |
+| 5,000 inputs in the new image of 1.55 GB | **39.5** | |
+| Later jobs in it, alternating with `host` | 1.15, 0.71, 0.77; `host` 0.59, 0.75, 0.90 | |
+| `job cat` of 819 MB | 13.4, 9.4, 5.8; four plain TCP streams took 4.6 | |
+
+Every answer of `bench` was verified, except that `files` met my timeout while it listed its stdout objects, after both jobs' bytes had been compared. Of the image's jobs only the lines were counted.
+
+- **The image.** The first job fell from 109 to 39.5 s, and later jobs no longer fetch. The three changes were measured together, on different machines. It is still four times the 10 s of `tar` on one core of a client.
+  That is about the time in which the median node had the image before, so the early nodes gain little. My guess is that a child at the top of the tree unpacks no faster than it serves its own children on one core. The storage nodes' samples were not fetched.
+- **`filter` cannot be compared between the runs.** Its slower jobs spent 1.4 to 1.5 s listing, and the fastest 0.6 s. Since the first run, a job's results [no longer start Raft's cycles](writes-beside-jobs.md), which costs a tenth on one machine. I dropped the
+  trial of `--min-job-cpu-percent 40`, which this noise would have hidden.
+- **The first `python` job** met a metadata host that lost 3.1 of its four cores. The host was found slow and handed over its leaderships 3.8 s after the submission.
+- **`job cat`** uses one gateway, which had 0.7 cores busy. Its best run reached 77% of the link and its worst 34%; the cause of the spread is unknown.
+- **`scan` of 1,900 inputs** timed out in the benchmark's own preparation: each client compresses all of the data, to know the answers.
