@@ -1,9 +1,12 @@
 package shell
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // ruleCase is a command and a part of its failure on a truncated input. Without one, it must behave as in bash.
@@ -54,6 +57,15 @@ func TestErrorInALoopHeaderFails(t *testing.T) {
 		{"for ((a[1]=2; a[1]; a[1]--)) { echo ${a[1]}; }", ""},
 		{"echo `for ((i=0; i<\\$(echo 2); i++)); do echo $i; done` $(for ((i=$#; i<2; i+=1)); do echo $i; done)", ""},
 	})
+}
+
+func TestKnownBugErrorInALoopHeaderWithASubstitutionPasses(t *testing.T) {
+	const command = "for ((i=$(echo 08); i<10; i++)); do echo $i; done; echo end"
+	var violation error
+	if _, failure := runChecked(t, command, truncatedSmallInput); failure == nil {
+		violation = errors.New("the task skipped its loop and succeeded")
+	}
+	testenv.ExpectBug(t, "N600", violation)
 }
 
 func TestPipefailAndTestsHideNoReadError(t *testing.T) {
