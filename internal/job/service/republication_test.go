@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestReuseWithOverwriteDeletesTheFilesThatAnInputNoLongerWrites(t *testing.T) {
@@ -229,4 +231,26 @@ func TestRetriesThatPublishNeverOverlap(t *testing.T) {
 	cancelJob(retryID)
 	_, err = f.jobs.RetryJob(t.Context(), f.user, id, &api.RetryRequest{})
 	require.NoError(t, err)
+}
+
+func TestKnownBugReuseKeepsTheStaleFileOfARemovedJob(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	spec := f.newPublishingSpec(mapPhase(`read name; echo 1 >"$MOBULA_OUTPUT_DIR/$name"`))
+	f.putObjects(map[string]string{"in/a": "old\n", "in/b": "b\n"})
+	first, _ := f.runToEnd(spec, api.JobSucceeded)
+	// The second job leaves in/a out, so only the first has a result with its file.
+	allInputs := spec.Inputs
+	spec.Reuse, spec.Overwrite, spec.Inputs = first.ID, true, []string{f.getURL("in/b")}
+	second, _ := f.runToEnd(spec, api.JobSucceeded)
+	require.NoError(t, f.jobs.RemoveJob(t.Context(), f.user, first.ID))
+	f.putObjects(map[string]string{"in/a": "new\n"})
+	spec.Reuse, spec.Inputs = second.ID, allInputs
+	f.runToEnd(spec, api.JobSucceeded)
+	var violation error
+	if names := f.listPublishedNames(); names != "b new" {
+		require.Equal(t, "b new old", names)
+		violation = errors.New("the input's earlier file stays beside its new one")
+	}
+	testenv.ExpectBug(t, "N602", violation)
 }
