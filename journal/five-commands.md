@@ -41,3 +41,21 @@ The p99 beside `files` was not traced.
 | 200,000 objects by prefix | 2.14, 1.64, 2.06, 2.05, 1.58, 1.70 s |
 | As a table, alternating with those | 2.10, 2.17, 2.56, 2.51, 2.03, 1.97 s: 1.14 times by the medians, and 0.98 to 1.32 by pairs |
 | Of that, the submission | 0.52 to 0.63 s. No gain of the compressed pages shows in this noise |
+
+## At 893779f0, alternating with version 3
+
+New clusters, three runs; the commands ran in this order after 4 s of writes and 2 s of reads. The vCPUs waited 83, 166 and 57 s for the host, and 90, 16 and 114 s in version 3's runs.
+
+| Command | Inputs | Seconds | Write p99, ms | Version 3: seconds; p99 | Against the baseline | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `filter` | 200,000 | 2.27, 2.00, 2.09 | 334, 311, 159 | 4.49, 3.45, 3.89; 100 to 132 | | 2.0 s; 50 ms |
+| `python` | 200,000 | 13.3, 12.6, 11.9 | 62, 90, 51 | | 80, 92, 86 times its rate, from 1,000 inputs; 0.24 to 0.28 of the rate of 32 looping processes | 100; a third |
+| `bash` | 15,000 | 5.95, 5.62, 7.60 | 38, 40, 78 | 14.3, 13.4, 13.9; 77 to 81 | 0.51, 0.51, 0.65 of its time | 0.6 |
+| `files` | 30,000 | 1.16, 1.21, 1.21 | 75, 127, 97 | 21.3, 20.6, 20.9 | 1.39, 1.47, 1.47 times the same bytes on stdout | 1.5 |
+| `scan`, from the disk | 320 | 3.90, 1.89, 1.46 | 436, 52, 49 | 4.98, 4.69, 4.82; 677 to 755 | 0.6, 1.5, 1.5 times its rate | 4 |
+| `scan` again | 320 | 1.32, 1.19, 1.00 | 97, 53, 54 | 4.49, 4.25, 4.70; 63 to 72 | 1.7, 2.4, 2.2 | 4 |
+| `scan-awk` | 320 | 3.46, 4.46, 3.43 | 41, 128, 62 | 6.98, 6.79, 7.33; 62 to 143 | 0.86, 0.77, 0.87 | 1.5 |
+
+**The write p99 beside `filter` is not fixed.** With this recipe it has now been above 150 ms in six runs of six, on two machines, while version 3 had 93 to 133 between them under the same host. [A contended host](writes-beside-jobs.md)
+does not explain that difference by itself, and other recipes gave 45 to 104 ms. Untested guesses: the job writes its 500 MB in half the time and meets a limit of the virtual disk, or it is the first to touch much of the guest's memory.
+The next trace should use exactly this recipe. The cause of the first `scan` of 3.9 s is unknown too; the host took little then.
