@@ -171,3 +171,11 @@ Eleven tests failed in a run during which other work left no idle time for minut
 With that delay of 1 ms, the present tests of `maintenance`, `object`, `node`, `cli`, `client` and both gateways passed, so they do not appear to depend on the absence of hedges.
 `TestCohortLacksSpace` also timed out once on four busy cores: one wait of 60 s covered a task's 30 s without space and its seven further attempts. Each now has its own wait.
 Eight internal packages ran with `-race`: five passed, `cluster` and `metadata` had one timeout each, and `blob` was stopped after five minutes. None reported a race.
+
+## Fewer clusters at once, again
+
+With six packages of ten tests each, the suite alone raised the load average above 200 on 32 cores, and beside other work three tests missed a metadata deadline. `.ci/run` now runs five packages of seven.
+No test's limit changed. Whether that prevents those failures was not measured.
+
+A second reader found three of the changes above looser in time (`TestCohortLacksSpace`, `TestOverlappingSnapshotsAreInstantsAndStarveNoWriter`, `TestAsOrdinaryUser`), and two narrower:
+three tests of the sandbox no longer run at idle priority, and the soak no longer requires a reuse on the host.

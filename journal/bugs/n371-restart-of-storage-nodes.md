@@ -55,4 +55,5 @@ The scrub after a start takes up to twenty times as long.
 With small pages and the ceiling, one run on a quiet machine gave 25 ms before the restart and 161 ms in the 6 s after it, in which 20 starting processes share the gateways' core. One at a load average of 160 to 220 gave 1,981 and 8,864 ms.
 
 In the table's runs, the p99 before the restart varied from 61 to 2,392 ms, so these runs do not show a factor of 1.5. Processes that share a core each claim the same spare CPU, and the rig overstates their credit.
-The cluster of 476 nodes was not run again.
+Three later runs on an otherwise idle guest, whose host withheld 85 and 171 CPU seconds in the last two, gave 136 and 1,673, 106 and 696, and 31 and 378 ms.
+[On 476 nodes](../large-layout.md#the-second-run) the p99 was 1.6 s for 4 s. So the issue is narrowed, and stays listed.
