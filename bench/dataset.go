@@ -75,7 +75,7 @@ func (s *inputSet) writeInput(number int, output io.Writer) error {
 	return nil
 }
 
-// storeInputs uploads this machine's share of the inputs, unless skipUpload is set, and computes all expected results.
+// storeInputs uploads this machine's share of the inputs, unless skipUpload is set, and computes their expected results.
 func (t *Target) storeInputs(ctx context.Context, dataset Dataset, skipUpload bool) (*inputSet, error) {
 	set := &inputSet{Dataset: dataset, generator: newGenerator(t.config.Seed), matchCounts: make([]int, dataset.Count)}
 	concurrency := setupConcurrency
@@ -86,10 +86,10 @@ func (t *Target) storeInputs(ctx context.Context, dataset Dataset, skipUpload bo
 	}
 	t.logStep("preparing %d inputs", dataset.Count)
 	return set, forEachIndex(ctx, dataset.Count, concurrency, func(ctx context.Context, number int) error {
-		if skipUpload || number%t.config.ClientCount != t.config.ClientIndex {
-			if t.isFollower() {
-				return nil
-			}
+		if !t.isOwnInput(number) {
+			return nil
+		}
+		if skipUpload {
 			return set.writeInput(number, nil)
 		}
 		uploader := t.getClient(number / t.config.ClientCount)
@@ -107,6 +107,39 @@ func (t *Target) storeInputs(ctx context.Context, dataset Dataset, skipUpload bo
 		_, err := uploader.PutObject(ctx, t.bucket, set.getKey(number), data.Bytes(), client.PutOptions{})
 		return err
 	})
+}
+
+func (t *Target) isOwnInput(number int) bool {
+	return number%t.config.ClientCount == t.config.ClientIndex
+}
+
+// completeMatchCounts adds the expected results of the other machines' shares to set. A group exchanges them.
+func (t *Target) completeMatchCounts(ctx context.Context, set *inputSet) error {
+	if t.config.Group == "" {
+		return forEachIndex(ctx, set.Count, runtime.NumCPU(), func(_ context.Context, number int) error {
+			if t.isOwnInput(number) {
+				return nil
+			}
+			return set.writeInput(number, nil)
+		})
+	}
+	var share []byte
+	for number := t.config.ClientIndex; number < set.Count; number += t.config.ClientCount {
+		share = fmt.Appendln(share, set.matchCounts[number])
+	}
+	shares, err := t.exchangeMessages(ctx, "inputs", share)
+	if err != nil {
+		return err
+	}
+	for clientIndex, share := range shares {
+		reader := bytes.NewReader(share)
+		for number := clientIndex; number < set.Count; number += len(shares) {
+			if _, err := fmt.Fscanln(reader, &set.matchCounts[number]); err != nil {
+				return fmt.Errorf("read the expected result of input %d from client %d: %w", number, clientIndex, err)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *inputSet) createLocalFile(directory string, number int) (*os.File, error) {

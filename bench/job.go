@@ -66,6 +66,9 @@ func (r jobRun) addPrefix(prefix string) jobRun {
 // RunJob stores a data set and times jobs over it, from the call of submit to the return of wait.
 func (t *Target) RunJob(ctx context.Context, options JobOptions) (*Report, error) {
 	inputs, err := t.storeInputs(ctx, options.Dataset, options.SkipUpload)
+	if err == nil && (options.RunCount > 0 || len(options.XargsParallelism) > 0) {
+		err = t.completeMatchCounts(ctx, inputs)
+	}
 	if err != nil {
 		return nil, err
 	}
