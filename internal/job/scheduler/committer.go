@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/counter"
@@ -22,6 +23,7 @@ var batchCounter = counter.Get("result_batches")
 // sendBatch commits a batch of the stage's results, however long that takes, and returns it to the machine.
 func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
+	defer r.timeline.recordShard("commit", int(batch.shard), time.Now(), len(batch.commits))
 	err := r.commitWithFiles(stage, batch, func(batch *commitBatch) error {
 		return r.retryTransient(func() error {
 			if err := r.commitResults(stage, batch); err != nil {

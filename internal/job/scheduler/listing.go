@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -75,7 +76,14 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for shard := range plan.SnapshotIndexes {
-		group.Go(func() error { return r.listStream(groupContext, source.NewScan(shard), addPage) })
+		group.Go(func() error {
+			pageStart := time.Now()
+			return r.listStream(groupContext, source.NewScan(shard), func(tasks []*jobpb.Task) (bool, error) {
+				r.timeline.recordShard("list", shard, pageStart, len(tasks))
+				defer func() { pageStart = time.Now() }()
+				return addPage(tasks)
+			})
+		})
 	}
 	if err = group.Wait(); err == nil {
 		r.post(func() {

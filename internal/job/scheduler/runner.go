@@ -43,6 +43,7 @@ type runner struct {
 	quotas    *taskQuotas
 	memory    *memoryBudget
 	publisher *publish.Publisher
+	timeline  *timeline
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
 	// abortReason, unless empty, makes the runner fail the job without running a task.
@@ -262,12 +263,16 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 	if request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota; sent.opensSession {
 		request.Plan, method = r.initial.Plan, job.ExchangeMethod
 	}
+	start, assignmentCount := time.Now(), len(request.Assignments)
 	method.Start(transport, node, request, func(response *jobpb.ExchangeResponse, err error) {
 		if err != nil || !areResultsOfNode(response, node) {
 			response = nil
 		}
 		if rpc.GetCode(err) == rpc.Stale {
 			r.stop(errSuperseded)
+		}
+		if r.timeline != nil {
+			r.timeline.recordExchange(r.objects.Member.GetMap().GetNode(node), start, assignmentCount, response)
 		}
 		r.post(func() { r.machine.handleResponse(node, session, response) })
 	})

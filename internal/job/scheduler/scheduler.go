@@ -144,7 +144,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 	claim := proto.CloneOf(record)
 	claim.Epoch, claim.Scheduler = record.Epoch+1, uint32(s.self)
 	r := newRunner(s.ctx, s.objects, claim)
-	r.quotas, r.memory = s.quotas, s.memory
+	r.quotas, r.memory, r.timeline = s.quotas, s.memory, newTimeline(s.logger)
 	r.abortReason = s.interruptions[id].getAbortReason(id)
 	nodeCount := len(s.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))
 	r.machine.mayPack = s.bursts.recordClaim(time.Now(), nodeCount)
@@ -152,6 +152,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 	s.group.Go(func() {
 		start := time.Now()
 		err := r.run()
+		r.timeline.writeLog(s.logger, id)
 		s.quotas.removeJob(claim.Plan)
 		s.recordInterruption(id, context.Cause(r.ctx), time.Since(start))
 		if err == nil {
