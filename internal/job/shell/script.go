@@ -82,6 +82,8 @@ type scriptBuilder struct {
 	// arithmeticDepth counts the arithmetic expressions around the current statement. There, bash 5.2 takes
 	// the unbalanced parenthesis of a case pattern for the end of a command substitution.
 	arithmeticDepth int
+	// substitutionDepth counts the command and process substitutions around it.
+	substitutionDepth int
 	// listedJobDepth counts the background jobs around it that jobs may print. There, an inserted if or case would add lines.
 	listedJobDepth int
 	// pipelinePositions has the index and the stage count of each program that its own subshell checks.
@@ -466,11 +468,17 @@ func (b *scriptBuilder) addLoopHeader(header *syntax.CStyleLoop, at position) {
 		return
 	}
 	for _, expression := range []syntax.ArithmExpr{header.Init, header.Cond, header.Post} {
-		// Bash 5.2 can crash on a substitution in nested arithmetic.
-		if expression != nil && !hasSubstitution(expression) {
-			b.insert(expression.Pos().Offset(), "$(( ")
-			b.insert(expression.End().Offset(), " ))")
+		if expression == nil {
+			continue
 		}
+		prefix, suffix := "$(( ", " ))"
+		// Bash 5.2 corrupts its heap when, within a substitution, it parses a header that has $( inside $((.
+		// The older form avoids that, but an unquoted bracket without its pair is an expansion error there.
+		if b.substitutionDepth > 0 && hasSubstitution(expression) {
+			prefix, suffix = "$[ ", " ]"
+		}
+		b.insert(expression.Pos().Offset(), prefix)
+		b.insert(expression.End().Offset(), suffix)
 	}
 }
 
@@ -488,6 +496,8 @@ func (b *scriptBuilder) formatFunctionBody(function *syntax.FuncDecl) (prefix, s
 }
 
 func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
+	b.substitutionDepth++
+	defer func() { b.substitutionDepth-- }()
 	for _, substitution := range findNodes[*syntax.ProcSubst](stage) {
 		if isFileRead(substitution.Stmts) {
 			b.addFileRead(substitution.Stmts, untested)

@@ -1,12 +1,10 @@
 package shell
 
 import (
-	"errors"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // ruleCase is a command and a part of its failure on a truncated input. Without one, it must behave as in bash.
@@ -59,13 +57,26 @@ func TestErrorInALoopHeaderFails(t *testing.T) {
 	})
 }
 
-func TestKnownBugErrorInALoopHeaderWithASubstitutionPasses(t *testing.T) {
-	const command = "for ((i=$(echo 08); i<10; i++)); do echo $i; done; echo end"
-	var violation error
-	if _, failure := runChecked(t, command, truncatedSmallInput); failure == nil {
-		violation = errors.New("the task skipped its loop and succeeded")
+func TestErrorInALoopHeaderWithASubstitutionFails(t *testing.T) {
+	var cases []ruleCase
+	for _, context := range []string{
+		"LOOP; echo end", "LOOP | wc -l", "f() { LOOP; }; f; echo end", "x=$(LOOP); echo $x", `echo "$(LOOP; echo end)"`,
+		"cat <(LOOP)", "echo $(( $(LOOP | wc -l) + 1 ))", "LOOP & wait",
+	} {
+		for _, header := range []string{
+			"i=$(echo VALUE); i<10; i++", "i=0; i<$(echo VALUE | cat); i++", "i=0; i<9; i+=$([ a ] && echo VALUE)",
+			"a[0]=1, i=a[0]; i<$(echo 'VALUE[' | tr -d '[') ; i++", "i=0; i < $(echo 1)*VALUE; i++",
+		} {
+			command := strings.Replace(context, "LOOP", "for (("+header+")); do echo $i; done", 1)
+			cases = append(cases, ruleCase{strings.ReplaceAll(command, "VALUE", "08"), "status 1"},
+				ruleCase{strings.ReplaceAll(command, "VALUE", "8"), ""})
+		}
 	}
-	testenv.ExpectBug(t, "N600", violation)
+	runRuleCases(t, append(cases,
+		ruleCase{"for ((i=0; i<$(true); i++)); do :; done; echo end", "status 1"},
+		ruleCase{"for ((i=0; i<`echo 08`; i++)); do :; done; echo end", "status 1"},
+		ruleCase{"for ((i=0; i<$(echo ] | wc -l); i++)); do echo $i; done", ""},
+		ruleCase{"for ((i=$(echo 08); ;)); do :; done 2>/dev/null || echo invalid", ""}))
 }
 
 func TestPipefailAndTestsHideNoReadError(t *testing.T) {
