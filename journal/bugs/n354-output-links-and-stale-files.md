@@ -34,7 +34,11 @@ Only jobs whose chains of `--reuse` meet count, so batches with the same command
 
 **N660, files of removed jobs.** That check read the earlier jobs' results, which `job rm` and `job-retention` delete, so two sheets mixed again with exit status 0. Removing a job in the middle also cut the chain.
 A tombstone now keeps the reused and the retried job's IDs and its prefixes, and a removed job's files are those with its provenance outside its stdout directory. That takes a second listing, only if a connected job has been removed.
-Keeping the results instead would defeat the removal. Provenance alone for all jobs would miss a file that an unrelated job has rewritten with the same bytes. A removed job's files are still never deleted: a reducer's provenance lacks its group.
+Keeping the results instead would defeat the removal. Provenance alone for all jobs would miss a file that an unrelated job has rewritten with the same bytes.
+
+**N602, replaced files of removed jobs.** The deletion read results too, so an input or reducer that ran again kept a removed job's file, and so did a retry after a removed retry.
+It now uses the provenance of such a file, which a client's copy or overwrite does not carry. A tombstone keeps the map digest and a digest of each stage, and a reducer's file names its group, so the same rules decide as for a kept job.
+Failing for every removed job would have needed no new field, but `job-retention` would then fail each run over a subset of the groups. Only a tombstone of version 3 leaves the prefix and the stages unknown: the job then fails, and names the files.
 
 **N349, stale sidecars.** All files had the time 2000-01-01, so that no index looked older than its data. That also hid the warning of samtools for an index that was stale.
 An input and its sidecars now have their objects' times, and the files of one task are published with one time. A task's description grows by 7 bytes.

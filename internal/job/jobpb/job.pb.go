@@ -619,7 +619,9 @@ type Plan struct {
 	// The jobs that must succeed before this one pins its inputs.
 	AfterIds []string `protobuf:"bytes,504,rep,name=after_ids,json=afterIds,proto3" json:"after_ids,omitempty"`
 	// Set in a shell whose image has been removed. It has the snapshot of the job that still pins it, and its bucket.
-	ImagePlan     *Plan `protobuf:"bytes,640,opt,name=image_plan,json=imagePlan,proto3" json:"image_plan,omitempty"`
+	ImagePlan *Plan `protobuf:"bytes,640,opt,name=image_plan,json=imagePlan,proto3" json:"image_plan,omitempty"`
+	// Stands for the stages in the tombstone of a job with a publish_bucket.
+	StageDigests  [][]byte `protobuf:"bytes,700,rep,name=stage_digests,json=stageDigests,proto3" json:"stage_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -972,6 +974,13 @@ func (x *Plan) GetAfterIds() []string {
 func (x *Plan) GetImagePlan() *Plan {
 	if x != nil {
 		return x.ImagePlan
+	}
+	return nil
+}
+
+func (x *Plan) GetStageDigests() [][]byte {
+	if x != nil {
+		return x.StageDigests
 	}
 	return nil
 }
@@ -4202,7 +4211,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\xb2\x0f\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\xd8\x0f\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -4262,7 +4271,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0ephase_settings\x18\xf7\x03 \x03(\v2\x19.mobula.job.PhaseSettingsR\rphaseSettings\x12\x1c\n" +
 	"\tafter_ids\x18\xf8\x03 \x03(\tR\bafterIds\x120\n" +
 	"\n" +
-	"image_plan\x18\x80\x05 \x01(\v2\x10.mobula.job.PlanR\timagePlan\"h\n" +
+	"image_plan\x18\x80\x05 \x01(\v2\x10.mobula.job.PlanR\timagePlan\x12$\n" +
+	"\rstage_digests\x18\xbc\x05 \x03(\fR\fstageDigests\"h\n" +
 	"\rPhaseSettings\x12*\n" +
 	"\x06limits\x18\x01 \x01(\v2\x12.mobula.job.LimitsR\x06limits\x12+\n" +
 	"\x05image\x18\x02 \x01(\v2\x15.mobula.cluster.ImageR\x05image\"_\n" +

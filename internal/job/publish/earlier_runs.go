@@ -11,13 +11,14 @@ import (
 	"sync"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const listingPageSize = 1000
 
-// earlierRun is another job with this job's prefix.
+// earlierRun is another job with this job's prefix, or a tombstone without a prefix: see hasKnownPrefix.
 type earlierRun struct {
 	plan *jobpb.Plan
 	// isPredecessor means that this job retries it. The other fields are then unset.
@@ -26,8 +27,17 @@ type earlierRun struct {
 	isRelated bool
 	// hasSameMaps means that it has the leading maps of this job or of the reused one.
 	hasSameMaps bool
-	// isRemoved means that its results may be deleted, and that plan may have only the fields of a tombstone.
-	isRemoved bool
+}
+
+// hasKnownPrefix is false for the tombstone of a job without a prefix, and for any tombstone from before format version 4.
+func (r *earlierRun) hasKnownPrefix() bool { return r.plan.PublishBucket != nil }
+
+// isPublishedKey reports whether the run's object at key is a published file. Its stdout may also lie under the prefix.
+func (r *earlierRun) isPublishedKey(key string) bool {
+	if !r.hasKnownPrefix() {
+		return !strings.Contains(key, r.plan.Id+"/")
+	}
+	return !strings.HasPrefix(key, jobplan.GetOutputRoot(r.plan))
 }
 
 // listEarlierRuns returns those that isSelected accepts of the reused job and the other writers of the prefix.
@@ -55,14 +65,15 @@ func (p *Publisher) listEarlierRuns(
 			if err != nil {
 				return err
 			}
-			if !p.hasSamePrefix(record.GetPlan()) {
+			mayHaveSamePrefix := record.GetRemoved() && len(record.Plan.Stages) == 0 && record.Plan.PublishBucket == nil
+			if !mayHaveSamePrefix && !p.hasSamePrefix(record.GetPlan()) {
 				continue
 			}
 			rootID, err := p.findRootID(ctx, id, rootIDs)
 			if err != nil {
 				return err
 			}
-			run := &earlierRun{plan: record.Plan, isRelated: rootID == ownRootID, isRemoved: record.Removed}
+			run := &earlierRun{plan: record.Plan, isRelated: rootID == ownRootID}
 			if digest := run.plan.MapDigest; len(digest) > 0 {
 				run.hasSameMaps = bytes.Equal(digest, p.plan.MapDigest) || bytes.Equal(digest, reused.GetPlan().GetMapDigest())
 			}
@@ -96,23 +107,52 @@ func (p *Publisher) findRootID(ctx context.Context, id string, rootIDs map[strin
 func (p *Publisher) listOtherWriters(ctx context.Context, current *currentFiles) (map[string]bool, error) {
 	writerIDs := map[string]bool{}
 	var mutex sync.Mutex
-	err := p.visitOtherOutputs(ctx, current, func(_ FileLocation, origin *metadatapb.Provenance) {
+	err := p.visitOtherOutputs(ctx, current, func(_ FileLocation, stored *metadatapb.Object) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		writerIDs[origin.JobId] = true
+		writerIDs[stored.Attributes.Provenance.JobId] = true
+		return nil
 	})
 	return writerIDs, err
+}
+
+// visitRemovedRunFiles calls visit concurrently for the published files of the removed jobs among runs that current
+// does not name. A removed job has no results, so the objects' provenance identifies its files. The call must follow
+// any scan of the runs' results, so that it covers a job whose results were deleted during that scan.
+func (p *Publisher) visitRemovedRunFiles(
+	ctx context.Context, current *currentFiles, runs []*earlierRun,
+	visit func(*earlierRun, FileLocation, *metadatapb.Object) error,
+) error {
+	removedRuns := map[string]*earlierRun{}
+	for _, run := range runs {
+		var record *jobpb.Record
+		if err := p.retry(func() (err error) { record, err = p.findRecord(ctx, run.plan.Id); return err }); err != nil {
+			return err
+		}
+		if record.GetRemoved() {
+			removedRuns[run.plan.Id] = run
+		}
+	}
+	if len(removedRuns) == 0 {
+		return nil
+	}
+	return p.visitOtherOutputs(ctx, current, func(location FileLocation, stored *metadatapb.Object) error {
+		if run := removedRuns[stored.Attributes.Provenance.JobId]; run != nil && run.isPublishedKey(location.Key) {
+			return visit(run, location, stored)
+		}
+		return nil
+	})
 }
 
 // visitOtherOutputs calls visit concurrently for the other jobs' objects under the prefix that current does not name.
 // A cancellation ends the listing, since the prefix may be large, and the next such job finds the rest.
 func (p *Publisher) visitOtherOutputs(
-	ctx context.Context, current *currentFiles, visit func(FileLocation, *metadatapb.Provenance),
+	ctx context.Context, current *currentFiles, visit func(FileLocation, *metadatapb.Object) error,
 ) error {
 	visitFile := func(file *targetFile) error {
 		stored, err := findObject(ctx, p.objects, file.FileLocation)
 		if origin := stored.GetAttributes().GetProvenance(); origin.GetJobId() != "" && origin.JobId != p.plan.Id {
-			visit(file.FileLocation, origin)
+			return visit(file.FileLocation, stored)
 		}
 		return err
 	}

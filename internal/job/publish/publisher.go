@@ -52,6 +52,8 @@ type Publisher struct {
 	reusedKeys map[string]bool
 	// heldSince is when a snapshot first refused a reservation. It is zero after a batch that none has refused.
 	heldSince time.Time
+	// staleNames has the files of earlier runs that this job may not delete, for DescribeStaleFiles.
+	staleNames map[string]bool
 }
 
 // NewPublisher returns the Publisher of the scheduler that has claimed record.
@@ -59,7 +61,7 @@ func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(requ
 	p := &Publisher{
 		objects: objects, plan: record.Plan, epoch: record.Epoch, pinOwnerID: record.PinOwnerId, retry: retry,
 		requests:   semaphore.NewWeighted(maxConcurrentRequestCount),
-		lockedKeys: map[string]bool{}, reusedKeys: map[string]bool{},
+		lockedKeys: map[string]bool{}, reusedKeys: map[string]bool{}, staleNames: map[string]bool{},
 	}
 	p.reservations, p.links = newRoundCombiner(p.reserveRound), newRoundCombiner(p.linkRound)
 	return p
@@ -135,7 +137,8 @@ func newPublication(plan *jobpb.Plan, stage uint32, rowKey []byte, result *jobpb
 		publication.provenance.InputUrl = jobplan.DescribeInput(rowKey, result.Row)
 		publication.taskName = publication.provenance.InputUrl
 	case jobplan.HasGroups(plan, stage):
-		publication.taskName = result.GetGroup()
+		publication.provenance.Group = result.GetGroup()
+		publication.taskName = publication.provenance.Group
 	default:
 		publication.taskName = string(rowKey)
 	}

@@ -3,11 +3,10 @@ package publish
 // A task that runs again may write other names than before. Its earlier files would then be duplicates.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -40,32 +39,68 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error
 	// A reducer that lacks a failed task's output may also lack files for that reason alone.
 	if replacesRuns = replacesRuns && (stage == 0 || !current.hasFailure); err == nil && replacesRuns {
 		var reused []*earlierRun
-		isReplaced := func(run *earlierRun) bool { return !run.isRemoved && p.repeatsStage(run, stage) }
-		reused, err = p.listEarlierRuns(ctx, current, isReplaced)
+		reused, err = p.listEarlierRuns(ctx, current, func(run *earlierRun) bool { return p.mayRepeatStage(run, stage) })
 		runs = append(runs, reused...)
 	}
+	if err != nil {
+		return err
+	}
 	for _, run := range runs {
-		if err != nil {
-			break
+		if len(run.plan.Stages) == 0 {
+			continue // A tombstone has no results.
 		}
-		err = p.visitResults(ctx, run.plan, stage, func(publications []*Publication, _ bool) error {
+		err := p.visitResults(ctx, run.plan, stage, func(publications []*Publication, _ bool) error {
 			replaced := slices.DeleteFunc(listFiles(publications), func(file *targetFile) bool {
 				return !current.hasSucceeded[file.publication.taskName] || current.hasName[file.Name]
 			})
-			return p.visitFiles(ctx, replaced, func(file *targetFile) error { return p.deleteReplacedFile(ctx, run, file) })
+			return p.visitFiles(ctx, replaced, func(file *targetFile) error {
+				stored, err := findObject(ctx, p.objects, file.FileLocation)
+				if file.isPublishedAs(stored) {
+					return p.deleteReplacedFile(ctx, run, file.FileLocation, stored)
+				}
+				return ignoreDeletedBucket(err)
+			})
 		})
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return p.visitRemovedRunFiles(ctx, current, runs, func(run *earlierRun, at FileLocation, stored *metadatapb.Object) error {
+		switch {
+		case !p.hasRepeatedTask(current, stage, stored.Attributes.Provenance):
+		case run.isPredecessor || run.hasKnownPrefix():
+			return p.deleteReplacedFile(ctx, run, at, stored)
+		default: // The run may have had a longer prefix, or another reduce command.
+			p.addStaleFile(at)
+		}
+		return nil
+	})
 }
 
-// repeatsStage reports whether this job's stage replaces that of run. Another reduce command over the same maps is a
-// second analysis, whose files stand beside those of the first.
-func (p *Publisher) repeatsStage(run *earlierRun, stage uint32) bool {
-	if stage == 0 {
+// mayRepeatStage reports whether this job's stage replaces that of run, which is certain if run.hasKnownPrefix.
+// Another reduce command over the same maps is a second analysis, whose files stand beside those of the first.
+func (p *Publisher) mayRepeatStage(run *earlierRun, stage uint32) bool {
+	switch {
+	case !run.hasKnownPrefix():
+		return run.isRelated
+	case stage == 0:
 		return run.isRelated || run.hasSameMaps
 	}
-	stages := run.plan.Stages
-	return run.isRelated && int(stage) < len(stages) && proto.Equal(stages[stage], p.plan.Stages[stage])
+	digests, ownDigests := jobplan.ListStageDigests(run.plan), jobplan.ListStageDigests(p.plan)
+	return run.isRelated && int(stage) < len(digests) && bytes.Equal(digests[stage], ownDigests[stage])
+}
+
+// hasRepeatedTask reports whether origin names a task of stage that has succeeded in this job.
+func (p *Publisher) hasRepeatedTask(current *currentFiles, stage uint32, origin *metadatapb.Provenance) bool {
+	switch {
+	case stage == 0:
+		return current.hasSucceeded[origin.InputUrl]
+	case origin.InputUrl != "" || origin.Phase != jobplan.GetLastPhase(p.plan, stage):
+		return false
+	case jobplan.HasGroups(p.plan, stage):
+		return current.hasSucceeded[origin.Group]
+	}
+	return !current.hasFailure // origin lacks the reducer's index.
 }
 
 func (p *Publisher) listCurrentFiles(ctx context.Context, lastStage uint32) (_ *currentFiles, err error) {
@@ -117,17 +152,17 @@ func (f *targetFile) isPublishedAs(stored *metadatapb.Object) bool {
 	return origin.GetJobId() == own.JobId && holdsFile(stored, f.OutputFile)
 }
 
-// deleteReplacedFile deletes the version that the earlier run's result lists, and never a later one.
-func (p *Publisher) deleteReplacedFile(ctx context.Context, run *earlierRun, file *targetFile) error {
-	stored, err := findObject(ctx, p.objects, file.FileLocation)
-	origin := stored.GetAttributes().GetProvenance()
-	isExclusive := origin.GetJobId() == run.plan.Id && !origin.GetIsShared()
-	if file.isPublishedAs(stored) && (isExclusive || !run.isPredecessor) {
-		// The epoch keeps a superseded scheduler from deleting anything.
-		condition := &metadatapb.Condition{SourceBlobId: stored.Blob.Id, JobId: p.plan.Id, JobEpoch: p.epoch}
-		condition.Etag = stored.FormatETag()
-		err = p.objects.DeleteObject(ctx, file.Bucket, file.Key, condition)
+// deleteReplacedFile deletes stored, which is a file of run, and never a later version.
+func (p *Publisher) deleteReplacedFile(
+	ctx context.Context, run *earlierRun, at FileLocation, stored *metadatapb.Object,
+) error {
+	if origin := stored.Attributes.Provenance; run.isPredecessor && (origin.JobId != run.plan.Id || origin.IsShared) {
+		return nil
 	}
+	// The epoch keeps a superseded scheduler from deleting anything.
+	condition := &metadatapb.Condition{SourceBlobId: stored.Blob.Id, JobId: p.plan.Id, JobEpoch: p.epoch}
+	condition.Etag = stored.FormatETag()
+	err := p.objects.DeleteObject(ctx, at.Bucket, at.Key, condition)
 	if errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrPreconditionFailed) {
 		return nil
 	}

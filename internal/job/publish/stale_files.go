@@ -6,42 +6,56 @@ package publish
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
-	"sync"
 
-	"github.com/mobula-store/mobula/internal/job/jobpb"
-	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const maxListedStaleFileCount = 10
 
-// DescribeStaleFiles follows the last stage. If a job with a table and --reuse would succeed although its prefix has
-// files of its earlier runs that it lacks, it returns the job's error.
+// DescribeStaleFiles follows the last stage. It returns the job's error if its prefix has files of its earlier runs
+// that it lacks: any such file if it has a table and --reuse, and otherwise those that DeleteReplacedFiles had to keep.
 func (p *Publisher) DescribeStaleFiles(ctx context.Context) (string, error) {
-	if p.plan.PublishBucket == nil || p.plan.Table == nil || p.plan.ReusedJobId == "" {
+	checksAllFiles := p.plan.PublishBucket != nil && p.plan.Table != nil && p.plan.ReusedJobId != ""
+	if !checksAllFiles && len(p.staleNames) == 0 {
 		return "", nil
 	}
 	current, err := p.listCurrentFiles(ctx, uint32(len(p.plan.Stages)-1))
 	if err != nil || current.hasFailure {
 		return "", err
 	}
-	runs, err := p.listEarlierRuns(ctx, current, func(run *earlierRun) bool { return run.isRelated })
-	if err != nil {
-		return "", err
+	if checksAllFiles {
+		if err := p.findStaleFiles(ctx, current); err != nil {
+			return "", err
+		}
 	}
 	var urls []string
-	var mutex sync.Mutex
-	addLocation := func(location FileLocation) {
-		mutex.Lock()
-		defer mutex.Unlock()
-		urls = append(urls, location.String())
+	for _, name := range slices.Sorted(maps.Keys(p.staleNames)) {
+		if !current.hasName[name] {
+			urls = append(urls, FileLocation{p.plan.PublishBucket, p.plan.PublishPrefix + name}.String())
+		}
 	}
-	recordStaleFile := func(file *targetFile) error {
+	return formatStaleFiles(urls, p.plan.Id), nil
+}
+
+func (p *Publisher) addStaleFile(location FileLocation) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.staleNames[strings.TrimPrefix(location.Key, p.plan.PublishPrefix)] = true
+}
+
+// findStaleFiles calls addStaleFile for each file of a related run that current does not name.
+func (p *Publisher) findStaleFiles(ctx context.Context, current *currentFiles) error {
+	runs, err := p.listEarlierRuns(ctx, current, func(run *earlierRun) bool { return run.isRelated })
+	if err != nil {
+		return err
+	}
+	checkFile := func(file *targetFile) error {
 		stored, err := findObject(ctx, p.objects, file.FileLocation)
 		if file.isPublishedAs(stored) {
-			addLocation(file.FileLocation)
+			p.addStaleFile(file.FileLocation)
 		}
 		return ignoreDeletedBucket(err)
 	}
@@ -49,44 +63,16 @@ func (p *Publisher) DescribeStaleFiles(ctx context.Context) (string, error) {
 		for stage := range uint32(len(run.plan.Stages)) {
 			err := p.visitResults(ctx, run.plan, stage, func(publications []*Publication, _ bool) error {
 				isCurrent := func(file *targetFile) bool { return current.hasName[file.Name] }
-				return p.visitFiles(ctx, slices.DeleteFunc(listFiles(publications), isCurrent), recordStaleFile)
+				return p.visitFiles(ctx, slices.DeleteFunc(listFiles(publications), isCurrent), checkFile)
 			})
 			if err != nil {
-				return "", err
+				return err
 			}
 		}
 	}
-	// This follows the scans, so that it also covers a job whose results were deleted during them.
-	if err := p.visitRemovedRunFiles(ctx, current, runs, addLocation); err != nil {
-		return "", err
-	}
-	slices.Sort(urls)
-	return formatStaleFiles(slices.Compact(urls), p.plan.Id), nil
-}
-
-// visitRemovedRunFiles calls visit concurrently for the published files of the removed jobs among runs that current
-// does not name. A removed job has no results, so the objects' provenance identifies its files.
-func (p *Publisher) visitRemovedRunFiles(
-	ctx context.Context, current *currentFiles, runs []*earlierRun, visit func(FileLocation),
-) error {
-	outputRootByJobID := map[string]string{}
-	for _, run := range runs {
-		var record *jobpb.Record
-		if err := p.retry(func() (err error) { record, err = p.findRecord(ctx, run.plan.Id); return err }); err != nil {
-			return err
-		}
-		if record.GetRemoved() {
-			outputRootByJobID[run.plan.Id] = jobplan.GetOutputRoot(run.plan)
-		}
-	}
-	if len(outputRootByJobID) == 0 {
+	return p.visitRemovedRunFiles(ctx, current, runs, func(_ *earlierRun, at FileLocation, _ *metadatapb.Object) error {
+		p.addStaleFile(at)
 		return nil
-	}
-	return p.visitOtherOutputs(ctx, current, func(location FileLocation, origin *metadatapb.Provenance) {
-		// The job's stdout outputs may also lie under the prefix.
-		if root, isRemoved := outputRootByJobID[origin.JobId]; isRemoved && !strings.HasPrefix(location.Key, root) {
-			visit(location)
-		}
 	})
 }
 

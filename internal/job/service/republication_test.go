@@ -1,7 +1,6 @@
 package service_test
 
 import (
-	"errors"
 	"os"
 	"strings"
 	"testing"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestReuseWithOverwriteDeletesTheFilesThatAnInputNoLongerWrites(t *testing.T) {
@@ -233,24 +231,114 @@ func TestRetriesThatPublishNeverOverlap(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestKnownBugReuseKeepsTheStaleFileOfARemovedJob(t *testing.T) {
+// removeToTombstone removes the job, and waits until its results are deleted.
+func (f *fixture) removeToTombstone(id string) {
+	require.NoError(f, f.jobs.RemoveJob(f.Context(), f.user, id))
+	f.waitUntil("the job is a tombstone", func() bool { return len(f.getRecord(id).Plan.Stages) == 0 })
+}
+
+func TestReuseDeletesTheReplacedFilesOfARemovedJob(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	spec := f.newPublishingSpec(mapPhase(`read names; for name in $names; do echo 1 >"$MOBULA_OUTPUT_DIR/$name"; done`))
+	allInputs := spec.Inputs
+	runJob := func(spec api.JobSpec, inputs map[string]string) string {
+		f.putObjects(inputs)
+		spec.Overwrite, spec.Inputs = true, nil
+		for key := range inputs {
+			spec.Inputs = append(spec.Inputs, f.getURL(key))
+		}
+		status, _ := f.runToEnd(spec, api.JobSucceeded)
+		return status.ID
+	}
+	spec.Output = spec.Publish + "stdout/"
+	firstID := runJob(spec, map[string]string{"in/a": "old edited\n", "in/b": "b\n", "in/absent": "absent\n"})
+	sameMapsID := runJob(spec, map[string]string{"in/a": "unrelated\n"})
+	otherStepID := runJob(f.newPublishingSpec(mapPhase(`: >"$MOBULA_OUTPUT_DIR/stats"`)), map[string]string{"in/a": "\n"})
+	spec.Reuse = firstID
+	nestedSpec := spec
+	nestedSpec.Publish += "nested/"
+	nestedID := runJob(nestedSpec, map[string]string{"in/a": "a\n"})
+	// This job leaves in/a out, so only removed jobs have results with its files.
+	spec.Reuse = runJob(spec, map[string]string{"in/b": "b\n"})
+	for _, id := range []string{firstID, sameMapsID, otherStepID, nestedID} {
+		f.removeToTombstone(id)
+	}
+	stdoutKeys := f.listKeys(f.bucket, "published/stdout/")
+	require.NotEmpty(t, stdoutKeys)
+	require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, "in/absent", nil))
+	f.putObjects(map[string]string{"in/a": "new\n", "published/edited": "1\n"})
+	spec.Inputs, spec.Overwrite, spec.Output = allInputs, true, f.getURL("stdout/")
+	f.runToEnd(spec, api.JobSucceeded)
+	require.Equal(t, stdoutKeys, f.listKeys(f.bucket, "published/stdout/"))
+	require.Regexp(t, `^absent b edited nested/a new stats( stdout/\S+)+$`, f.listPublishedNames())
+}
+
+func TestReuseDeletesTheReplacedFilesOfARemovedJobsReducers(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, 1)
+	const writeNames = `for name in $(cat); do echo 1 >"$MOBULA_OUTPUT_DIR/$name"; done`
+	for pattern, expectedNames := range map[string]string{"": "a2 second", "in/(.)": "a2 b1 seconda secondb"} {
+		f := newFixture(t, running)
+		spec := f.newPublishingSpec(mapPhase("cat"), api.Phase{Type: api.Reduce, Command: writeNames, GroupByKey: pattern})
+		runAgain := func() string {
+			status, _ := f.runToEnd(spec, api.JobSucceeded)
+			spec.Reuse, spec.Overwrite = status.ID, true
+			return status.ID
+		}
+		f.putObjects(map[string]string{"in/a": "a1\n", "in/b": "b1\n"})
+		removedIDs := []string{runAgain()}
+		spec.Phases[1].Command = `cat >"$MOBULA_OUTPUT_DIR/second$MOBULA_GROUP"`
+		removedIDs = append(removedIDs, runAgain())
+		spec.Phases[1].Command = "cat"
+		runAgain()
+		for _, id := range removedIDs {
+			f.removeToTombstone(id)
+		}
+		f.putObjects(map[string]string{"in/a": "a2\n"})
+		spec.Phases[1].Command, spec.Inputs = writeNames, []string{f.getURL("in/a")}
+		runAgain()
+		require.Equal(t, expectedNames, f.listPublishedNames())
+	}
+}
+
+func TestRetryDeletesTheReplacedFilesOfARemovedRetry(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	// The cancellation deletes the stored output, so every retry runs the map again.
+	spec := f.newPublishingSpec(mapPhase(`mktemp "$MOBULA_OUTPUT_DIR/XXXXXXXX"; seq 200`), reducePhase("sleep 1000", 1))
+	cancelInReduce := func(id string) string {
+		f.waitForStatus(id, func(status *api.JobStatus) bool { return status.CurrentPhase == 1 })
+		require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+		_, results := f.waitForEnd(id, api.JobCancelled)
+		require.Equal(t, results[0].Files, []string{f.getURL("published/" + f.listPublishedNames())})
+		f.waitUntil("the intermediate outputs are deleted", func() bool { return !f.hasIntermediates(id) })
+		return id
+	}
+	firstID := cancelInReduce(f.submitJob(spec))
+	f.removeToTombstone(cancelInReduce(f.retryJob(firstID, api.Limits{})))
+	cancelInReduce(f.retryJob(firstID, api.Limits{}))
+}
+
+func TestReuseNamesTheReplacedFilesOfAJobThatVersion3HasRemoved(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
 	spec := f.newPublishingSpec(mapPhase(`read name; echo 1 >"$MOBULA_OUTPUT_DIR/$name"`))
+	spec.Output = spec.Publish + "stdout/"
 	f.putObjects(map[string]string{"in/a": "old\n", "in/b": "b\n"})
 	first, _ := f.runToEnd(spec, api.JobSucceeded)
-	// The second job leaves in/a out, so only the first has a result with its file.
 	allInputs := spec.Inputs
 	spec.Reuse, spec.Overwrite, spec.Inputs = first.ID, true, []string{f.getURL("in/b")}
 	second, _ := f.runToEnd(spec, api.JobSucceeded)
-	require.NoError(t, f.jobs.RemoveJob(t.Context(), f.user, first.ID))
+	f.removeToTombstone(first.ID)
+	f.updateRecord(first.ID, func(record *jobpb.Record) { record.Plan = &jobpb.Plan{Id: first.ID} })
 	f.putObjects(map[string]string{"in/a": "new\n"})
 	spec.Reuse, spec.Inputs = second.ID, allInputs
+	failed := f.runToError(spec)
+	require.Contains(t, failed.Error, ": "+f.getURL("published/old")+";")
+	require.Contains(t, f.listPublishedNames(), "b new old ")
+	require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, "published/old", nil))
+	spec.Reuse = failed.ID
 	f.runToEnd(spec, api.JobSucceeded)
-	var violation error
-	if names := f.listPublishedNames(); names != "b new" {
-		require.Equal(t, "b new old", names)
-		violation = errors.New("the input's earlier file stays beside its new one")
-	}
-	testenv.ExpectBug(t, "N602", violation)
 }

@@ -281,6 +281,8 @@ type Provenance struct {
 	KeySuffixSize uint32          `protobuf:"varint,9,opt,name=key_suffix_size,json=keySuffixSize,proto3" json:"key_suffix_size,omitempty"`
 	// The named file repeats one that another job's results list, so the job's retries neither change nor delete it.
 	IsShared bool `protobuf:"varint,10,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// The value of the group whose reducer wrote the named file.
+	Group string `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
 	// Format version 1 only. The commands are now in the job's record.
 	InputUrl      string   `protobuf:"bytes,3,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
 	InputVersion  string   `protobuf:"bytes,4,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
@@ -366,6 +368,13 @@ func (x *Provenance) GetIsShared() bool {
 		return x.IsShared
 	}
 	return false
+}
+
+func (x *Provenance) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
 }
 
 func (x *Provenance) GetInputUrl() string {
@@ -1957,7 +1966,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tcomposite\x18\x03 \x01(\bR\tcomposite\x12!\n" +
-	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xd8\x02\n" +
+	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xee\x02\n" +
 	"\n" +
 	"Provenance\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
@@ -1967,7 +1976,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x0fkey_prefix_size\x18\b \x01(\rR\rkeyPrefixSize\x12&\n" +
 	"\x0fkey_suffix_size\x18\t \x01(\rR\rkeySuffixSize\x12\x1b\n" +
 	"\tis_shared\x18\n" +
-	" \x01(\bR\bisShared\x12\x1b\n" +
+	" \x01(\bR\bisShared\x12\x14\n" +
+	"\x05group\x18\v \x01(\tR\x05group\x12\x1b\n" +
 	"\tinput_url\x18\x03 \x01(\tR\binputUrl\x12#\n" +
 	"\rinput_version\x18\x04 \x01(\tR\finputVersion\x12\x1a\n" +
 	"\bcommands\x18\x06 \x03(\tR\bcommands\"\xa1\x02\n" +
