@@ -20,5 +20,9 @@ A researcher met the runner's internals on the sandbox page, and an operator met
 The pages' total fell by only 4%. The rewrite also found text that no longer held: a failure code for a mangled integer of awk, a step that began with "Otherwise"
 after its condition was gone, and upgrade steps of version 3 that version 4 reverses.
 
+**Review of the cuts.** A script listed each earlier sentence of which under 62% of the word trigrams remained in any page: 16,000 words, which were then compared with the pages.
+Nearly all were rephrased, superseded, or past figures. Restored were what the five commands run, the round trips of a job, one upgrade step for `--init`, and about a dozen limits and reasons, such as
+the group that can read the store's files and the joint configuration of a replica's move. One figure was wrong, the fan-out of an image's tree.
+
 **Tests.** One test checks every documented command and flag against the command tree, and another runs the first examples on a cluster. The pipelines have their own.
 Neither checks the values of flags, nor the operators' procedures, which `test/topology` and `test/operations` repeat in Go.
