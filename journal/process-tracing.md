@@ -85,7 +85,23 @@ The race between threads remained for every other sender (N591). A child that wa
 | Hold the parent while the child stops | A listening tracee sends SIGCHLD for SIGCONT before it reports anything |
 | **Watch the receiver before the signal is sent** | Chosen. Its threads run under `PTRACE_SYSCALL` from then on, so no call returns unseen |
 
-A stop signal's delivery makes the parent watched. A seccomp filter announces `kill` and its like, whose targets become watched if they ignore the signal, and `PR_SET_CHILD_SUBREAPER`, since an inherited zombie sends SIGCHLD. Only such a process with several threads pays, with up to three stops for each call. An ignored signal of a timer or a descriptor has no sender to stop, and fails the task if the process has threads.
+A stop signal's delivery makes the parent watched. A seccomp filter announces `kill` and its like, whose targets become watched if they ignore the signal, and `PR_SET_CHILD_SUBREAPER`, since an inherited zombie sends SIGCHLD. Only such a process with several threads pays, with up to three stops for each call.
+
+### Signals from the kernel
+
+An ignored signal of a timer has no sender to stop, so it failed the task if the process had threads. That is the first option above, and as unsound (N601).
+With a tracer that polls every 5 ms, a process that exits at once had a short write and no error in 48 of 60 runs: with `alarm`, `setitimer`, `timer_create`, `PR_SET_PDEATHSIG`, `F_SETOWN` and `FIOSETOWN`.
+A child's exit signal from `clone`, SIGHUP for an orphaned group and SIGXCPU failed the task instead.
+
+| Option | Outcome |
+| --- | --- |
+| Stop at `exit_group` and `execve`, and look for a thread in a signal stop | Two more stops for every process, and the task still fails. The runner shares the filter, and could not exit |
+| Watch the caller only if it ignores the signal at that time | It may ignore it later. Stops at `sigaction` would cost each subshell of bash several more |
+| **Watch whoever arms a source** | Chosen. The filter announces those calls, and all nine cases now complete their write |
+
+The sandbox has no other source: no terminals, leases, `F_NOTIFY` or message queues. The failure remains for a signal that nothing has announced.
+A program with threads and an `alarm` pays even if it handles the signal: a write of one byte took 163 to 198 µs instead of 0.5, under the test's tracer, which sleeps between its polls. The runner's cost was not measured.
+A shell server that started before the runner's first traced task lacked the filter, so the first resident now installs it.
 
 ## Wrong guesses
 

@@ -32,6 +32,9 @@ func (s *Resident) IsAlive() bool { return s != nil && s.pid != 0 }
 // CreateResident starts program with the socket as its standard descriptors. No task may be running.
 // prepare gets the process as the runner's tracee, about to stop after its execve. It must detach it, and return its memory use.
 func (r *Runner) CreateResident(program Program, prepare func(pid int, ptraceKey uint64) (int64, error), handleLoss func()) (*Resident, error) {
+	if err := r.events.installSignalFilter(); err != nil {
+		return nil, err
+	}
 	pair, err := newSocketPair(unix.SOCK_SEQPACKET)
 	if err != nil {
 		return nil, err

@@ -32,6 +32,16 @@ func (p *processEvents) open() error {
 	return errors.Join(notifierErr, pipeErr)
 }
 
+// installSignalFilter precedes each child of the runner that is traced, or whose children are. It is idempotent.
+func (p *processEvents) installSignalFilter() error {
+	if p.hasSignalFilter {
+		return nil
+	}
+	err := trace.InstallFilter()
+	p.hasSignalFilter = err == nil
+	return err
+}
+
 // addReportPipe creates the FIFO that processEvents reads. Tasks can only write to it.
 func (b *rootBuilder) addReportPipe() {
 	b.apply(taskenv.ReportPath, func(path string) error { return unix.Mkfifo(path, 0o200) })
@@ -44,9 +54,7 @@ func (e *Execution) startTracing() {
 	}
 	e.hasNewProcesses, e.events.records = true, e.events.records[:0]
 	if e.request.Shell == nil {
-		if !e.events.hasSignalFilter {
-			e.events.hasSignalFilter, e.err = true, errors.Join(e.err, trace.InstallFilter())
-		}
+		e.err = errors.Join(e.err, e.events.installSignalFilter())
 		e.observer = e.executor.NewObserver()
 		e.tracer = trace.NewTracer(e.observer, ptraceKey)
 		e.tracer.Intercept = func(process *trace.Suspension) bool { return e.executor.Intercept(e, process) }

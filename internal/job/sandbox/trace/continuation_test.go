@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -22,9 +23,16 @@ func (nullObserver) InspectStart(int, Process)                    {}
 func (nullObserver) InspectFailure(int, Process, unix.WaitStatus) {}
 func (nullObserver) AddExit(int, unix.WaitStatus)                 {}
 
-// runPython returns the output of python3, and the tracer's error. If isPausing, it keeps pausing and resuming the
-// tracees. It reaps any child, so no two tests may run in parallel.
-func runPython(t *testing.T, isPausing bool, arguments ...string) (string, error) {
+// tracerBehavior is that of the loop in runPython.
+type tracerBehavior struct {
+	// isPausing makes it keep pausing and resuming the tracees.
+	isPausing bool
+	// pollInterval is added to each of its sleeps once a process has threads.
+	pollInterval time.Duration
+}
+
+// runPython returns the output of python3, and the tracer's error. It reaps any child, so no two tests may run in parallel.
+func runPython(t *testing.T, behavior tracerBehavior, arguments ...string) (string, error) {
 	if _, err := exec.LookPath("python3"); err != nil {
 		testenv.SkipUnlessRequired(t, "python3 is not installed")
 	}
@@ -40,7 +48,7 @@ func runPython(t *testing.T, isPausing bool, arguments ...string) (string, error
 	tracer := NewTracer(nullObserver{}, 0)
 	require.NoError(t, errors.Join(tracer.Attach(command.Process.Pid), stdin.Close()))
 	for start := time.Now(); ; {
-		tracer.SetPaused(isPausing && time.Since(start).Milliseconds()%8 == 0)
+		tracer.SetPaused(behavior.isPausing && time.Since(start).Milliseconds()%8 == 0)
 		var status unix.WaitStatus
 		if pid, err := tracer.Wait(&status, nil); err != nil {
 			require.ErrorIs(t, err, unix.ECHILD)
@@ -51,20 +59,23 @@ func runPython(t *testing.T, isPausing bool, arguments ...string) (string, error
 			tracer.HandleStatus(pid, status)
 		} else {
 			_ = unix.Nanosleep(&unix.Timespec{Nsec: 20_000}, nil) // time.Sleep would take a millisecond.
+			if tracer.hasThreads {
+				time.Sleep(behavior.pollInterval)
+			}
 		}
 	}
 }
 
 func TestIgnoredSignalsAndPausesEndNoCall(t *testing.T) {
 	for _, isPausing := range []bool{false, true} {
-		wrongCases, err := runPython(t, isPausing, "testdata/interrupted_calls.py")
+		wrongCases, err := runPython(t, tracerBehavior{isPausing: isPausing}, "testdata/interrupted_calls.py")
 		require.NoError(t, err)
 		require.Empty(t, wrongCases, "isPausing: %v", isPausing)
 	}
 }
 
 func TestCallThatCannotBeResumedIsAnError(t *testing.T) {
-	_, err := runPython(t, true, "-c", `
+	_, err := runPython(t, tracerBehavior{isPausing: true}, "-c", `
 import ctypes, socket
 reader, writer = socket.socketpair(type=socket.SOCK_DGRAM)
 writer.send(b'')
@@ -72,18 +83,39 @@ ctypes.CDLL(None).recvmmsg(reader.fileno(), ctypes.create_string_buffer(128), 2,
 	require.ErrorContains(t, err, "recvmmsg")
 }
 
-func TestIgnoredTimerOfAProcessWithThreadsIsAnError(t *testing.T) {
-	_, err := runPython(t, false, "-c", `
-import signal, threading, time
+func TestIgnoredSignalOfTheKernelShortensNoWriteBeforeAnExit(t *testing.T) {
+	for _, source := range []string{
+		"alarm", "setitimer", "timer_create", "parent_death", "fcntl", "ioctl", "exit_signal", "orphaned_group", "cpu_limit",
+	} {
+		t.Run(source, func(t *testing.T) {
+			// A slow tracer lets the process exit before it sees the stop of the thread that has taken the signal.
+			shortCount, err := runPython(t, tracerBehavior{pollInterval: 5 * time.Millisecond}, "testdata/write_and_exit.py", source)
+			require.Empty(t, shortCount, "the tracer's error: %v", err)
+			require.NoError(t, err)
+		})
+	}
+}
+
+func TestUnannouncedSignalForAProcessWithThreadsIsAnError(t *testing.T) {
+	pidPath := filepath.Join(t.TempDir(), "pid")
+	require.NoError(t, unix.Mkfifo(pidPath, 0o600))
+	go func() { // Its thread has no filter.
+		text, _ := os.ReadFile(pidPath)
+		if pid, err := strconv.Atoi(string(text)); err == nil {
+			_ = unix.Kill(pid, unix.SIGALRM)
+		}
+	}()
+	_, err := runPython(t, tracerBehavior{}, "-c", `
+import os, signal, sys, threading, time
 signal.signal(signal.SIGALRM, signal.SIG_IGN)
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGALRM])
 is_done = threading.Event()
 thread = threading.Thread(target=is_done.wait)
 thread.start()
-signal.setitimer(signal.ITIMER_REAL, 0.001)
+with open(sys.argv[1], 'w') as pid_file: pid_file.write(str(os.getpid()))
 while not signal.sigpending(): time.sleep(0.001)
 signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGALRM])
 is_done.set()
-thread.join()`)
+thread.join()`, pidPath)
 	require.ErrorContains(t, err, "SIGALRM")
 }

@@ -59,6 +59,8 @@ type Tracer struct {
 	threads  map[int]*thread
 	// hasThreads is set once any process has had a second thread.
 	hasThreads, isPaused bool
+	// watchesAll makes each new process watched.
+	watchesAll bool
 }
 
 type thread struct {
@@ -219,7 +221,7 @@ func (t *Tracer) handleFork(threadID, parentPID int) {
 
 // addThread adds a child process of parentPID. If that is 0, /proc tells whether threadID is a process, and its parent.
 func (t *Tracer) addThread(threadID, parentPID int) *thread {
-	created := &thread{tracee: tracee{threadID, t.key}, pid: threadID}
+	created := &thread{tracee: tracee{threadID, t.key}, pid: threadID, isWatched: t.watchesAll}
 	if parentPID == 0 {
 		status := created.readProcFile("status")
 		created.pid, parentPID = parseProcField(status, "Tgid"), parseProcField(status, "PPid")
