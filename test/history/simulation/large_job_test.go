@@ -38,9 +38,10 @@ var (
 	jobNodeCount  = flag.Int("job-nodes", 24, "storage nodes of TestLargeJob")
 	jobInputCount = flag.Int("job-inputs", 2000, "inputs of TestLargeJob")
 	jobShardCount = flag.Uint("job-shards", 2, "shards of TestLargeJob")
-	jobScenarios  = flag.String("job-scenarios", "idle,slow-tasks,kill-scheduler,kill",
-		"the jobs of TestLargeJob, in order: idle, busy-witness, busy-host, slow-tasks, or kill-scheduler or kill with an optional delay, as in kill:200ms")
-	jobProfilePath = flag.String("job-profile", "", "file for a CPU profile of the first job of TestLargeJob, with the label role")
+	jobScenarios  = flag.String("job-scenarios", "idle,files,slow-tasks,kill-scheduler,kill",
+		"the jobs of TestLargeJob, in order: idle, busy-witness, busy-host, files (with a busy host), slow-tasks, "+
+			"or kill-scheduler or kill with an optional delay, as in kill:200ms")
+	jobProfilePath = flag.String("job-profile", "", "file for a CPU profile of the last job of TestLargeJob, with the label role")
 )
 
 const (
@@ -50,6 +51,8 @@ const (
 	// busyUtilization leaves jobs only their minimum share of a metadata host.
 	idleUtilization, busyUtilization = 0.4, 0.8
 	killedStorageNodeCount           = 10
+	// namedFileSize is too large for an inline blob.
+	namedFileSize = blobpb.MaxInlineSize + 1
 )
 
 // timeline has the first and last time of each kind of event since start.
@@ -121,7 +124,7 @@ type largeCluster struct {
 	user    *clusterpb.User
 }
 
-// newCoreSimulator runs one task at a time. A command is a task's duration and a word that tells jobs apart.
+// newCoreSimulator runs one task at a time. A command is a task's duration, a word that tells jobs apart, and its scenario.
 func (c *largeCluster) newCoreSimulator() agent.Simulator {
 	var mutex sync.Mutex
 	var busyUntil time.Time
@@ -139,11 +142,15 @@ func (c *largeCluster) newCoreSimulator() agent.Simulator {
 		delay := max(0, time.Until(busyUntil)) + duration
 		busyUntil = time.Now().Add(delay)
 		mutex.Unlock()
-		if err = wait.Sleep(ctx, delay); err == nil {
-			c.recordEvent("task ends")
-			_, err = fmt.Fprintln(stdout, inputURL[len(inputURL)-18:len(inputURL)-9])
+		if err = wait.Sleep(ctx, delay); err != nil {
+			return nil, err
 		}
-		return nil, err
+		c.recordEvent("task ends")
+		number := inputURL[len(inputURL)-18 : len(inputURL)-9]
+		if _, err = fmt.Fprintln(stdout, number); err != nil || !strings.HasSuffix(command, " files") {
+			return nil, err
+		}
+		return map[string][]byte{"sample-" + number + ".head": make([]byte, namedFileSize)}, nil
 	}
 }
 
@@ -220,14 +227,17 @@ func (c *largeCluster) setUtilization(busyName string) {
 func (c *largeCluster) runJob(scenario string, profile io.Writer) time.Duration {
 	t, ctx, jobs := c.t, c.t.Context(), c.gateway.Jobs
 	name, delayText, _ := strings.Cut(scenario, ":")
-	c.setUtilization(map[string]string{"busy-witness": "witness-metadata-1", "busy-host": "west-metadata-1"}[name])
+	c.setUtilization(map[string]string{"busy-witness": "witness-metadata-1", "busy-host": "west-metadata-1", "files": "west-metadata-1"}[name])
 	time.Sleep(time.Second)
 	taskDuration := filterDuration
 	if name == "slow-tasks" {
 		taskDuration = pipelineDuration
 	}
-	command := fmt.Sprint(taskDuration, " ", rand.Uint64())
+	command := fmt.Sprint(taskDuration, " ", rand.Uint64(), " ", name)
 	spec := api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: command}}, Inputs: []string{"s3://runs/in/"}, Output: "s3://runs/out/"}
+	if name == "files" {
+		spec.Publish = fmt.Sprintf("s3://runs/published/%x/", rand.Uint64())
+	}
 	if profile != nil {
 		require.NoError(t, startProfile(profile))
 	}
@@ -314,11 +324,16 @@ func TestLargeJob(t *testing.T) {
 		c := newLargeCluster(t)
 		c.putInputs()
 		time.Sleep(5 * time.Second) // Leaders move to their preferred nodes, and connections open.
-		for scenario := range strings.SplitSeq(*jobScenarios, ",") {
-			if duration := c.runJob(scenario, profile); scenario == "kill-scheduler" {
+		scenarios := strings.Split(*jobScenarios, ",")
+		for index, scenario := range scenarios {
+			// A first job's profile would mostly show the first touches of memory.
+			var jobProfile io.Writer
+			if index == len(scenarios)-1 {
+				jobProfile = profile
+			}
+			if duration := c.runJob(scenario, jobProfile); scenario == "kill-scheduler" {
 				require.Less(t, duration, time.Second, "in simulated time, the successor has waited for the liveness timeout")
 			}
-			profile = nil
 		}
 		require.NoError(t, c.Down(t.Context()))
 	})
