@@ -20,14 +20,21 @@ var ErrBackupPending = errors.New("a backup of the metadata is being taken")
 
 var errKeyReserved = rpc.Errorf(rpc.NotReady, "a job is publishing a file under the key")
 
-// ReserveFiles keeps the keys of batch.Files, which may belong to any shards, from changing until LinkFiles or ReleaseFiles.
+// FileBatch is a request for files of any shards.
+type FileBatch struct {
+	// Header has no files.
+	Header *metadatapb.FileBatch
+	Files  []*metadatapb.StagedFile
+}
+
+// ReserveFiles keeps the keys of batch.Files from changing until LinkFiles or ReleaseFiles.
 // It is idempotent.
 // The error of the whole is ErrJobRevision for a fenced epoch, ErrJobRestored, ErrJobClosed or ErrStaleBucket.
 //
 // rejections has an element for each file: nil; ErrNoSuchKey or ErrStalePlacement if it has no staged object and cannot
 // get one; or another error if a later request may succeed.
 func (c *Client) ReserveFiles(
-	ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch,
+	ctx context.Context, bucket *metadatapb.BucketRef, batch *FileBatch,
 ) (rejections []error, err error) {
 	newMutation := func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: part}}
@@ -66,7 +73,7 @@ func (c *Client) ExportWriters(tickets []*Ticket) (reports []*metadatapb.WriterR
 // LinkFiles makes each reserved file the current version of its key, unless an earlier call has.
 // A file's rejection is ErrNoSuchKey if its reservation or its staged object has been lost.
 func (c *Client) LinkFiles(
-	ctx context.Context, bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch,
+	ctx context.Context, bucket *metadatapb.BucketRef, batch *FileBatch,
 ) (rejections []error, err error) {
 	return c.applyFileBatch(ctx, bucket.Id, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: part}}
@@ -74,7 +81,7 @@ func (c *Client) LinkFiles(
 }
 
 // ReleaseFiles ends the reservations that batch.Files have, if any. The bucket may have been deleted.
-func (c *Client) ReleaseFiles(ctx context.Context, bucketID uint64, batch *metadatapb.FileBatch) error {
+func (c *Client) ReleaseFiles(ctx context.Context, bucketID uint64, batch *FileBatch) error {
 	bucket := NewUnfencedBucketRef(bucketID)
 	_, err := c.applyFileBatch(ctx, bucketID, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: part}}
@@ -103,19 +110,24 @@ func (c *Client) ListReservingJobs(ctx context.Context) ([]string, error) {
 
 // applyFileBatch sends each shard its files, in as few entries as their bound allows.
 func (c *Client) applyFileBatch(
-	ctx context.Context, bucketID uint64, batch *metadatapb.FileBatch,
+	ctx context.Context, bucketID uint64, batch *FileBatch,
 	newMutation func(*metadatapb.FileBatch) *metadatapb.Mutation,
 ) (rejections []error, err error) {
 	getShard := func(file *metadatapb.StagedFile) uint32 { return c.ComputeShard(bucketID, file.Key) }
+	header, writersByShard := batch.Header, map[uint32][]*metadatapb.WriterReport{}
+	for _, report := range header.Writers {
+		writersByShard[report.Shard] = append(writersByShard[report.Shard], report)
+	}
 	applyPart := func(ctx context.Context, shardID uint32, files []*metadatapb.StagedFile) ([]error, error) {
-		writers := slices.DeleteFunc(slices.Clone(batch.Writers), func(report *metadatapb.WriterReport) bool {
-			return report.Shard != shardID
-		})
+		encoded, err := metadatapb.EncodeFiles(files)
+		if err != nil {
+			return nil, err
+		}
 		mutation := newMutation(&metadatapb.FileBatch{
-			JobId: batch.JobId, Phase: batch.Phase, Epoch: batch.Epoch, Files: files,
-			StagingBucketId: batch.StagingBucketId, StagingPrefix: batch.StagingPrefix,
-			WaitsForHolds: batch.WaitsForHolds, MinCopyCount: batch.MinCopyCount,
-			DeletesStagedObjects: batch.DeletesStagedObjects, Writers: writers,
+			JobId: header.JobId, Phase: header.Phase, Epoch: header.Epoch, Files: encoded,
+			StagingBucketId: header.StagingBucketId, StagingPrefix: header.StagingPrefix,
+			WaitsForHolds: header.WaitsForHolds, MinCopyCount: header.MinCopyCount,
+			DeletesStagedObjects: header.DeletesStagedObjects, Writers: selectWriters(writersByShard[shardID], files),
 		})
 		// The reservation pays for the link too, because writes and snapshots wait for that.
 		if mutation.GetReserveFiles() != nil {
@@ -127,4 +139,16 @@ func (c *Client) applyFileBatch(
 		return rejections, err
 	}
 	return lookUpByShard(ctx, c, batch.Files, getShard, applyPart, shard.MaxBatchFileCount)
+}
+
+// selectWriters returns the reports of the writers of the files' blobs.
+func selectWriters(reports []*metadatapb.WriterReport, files []*metadatapb.StagedFile) []*metadatapb.WriterReport {
+	if len(reports) == 0 {
+		return nil
+	}
+	isWriter := make(map[uint64]bool, len(files))
+	for _, file := range files {
+		isWriter[file.Blob.GetId().GetWriter()] = true
+	}
+	return slices.DeleteFunc(slices.Clone(reports), func(report *metadatapb.WriterReport) bool { return !isWriter[report.Writer] })
 }

@@ -19,6 +19,7 @@ import (
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 )
@@ -107,6 +108,8 @@ type targetFile struct {
 	attributes *metadatapb.Attributes
 	// siblings is set by reserveKeys.
 	siblings *metadatapb.Siblings
+	// request is the file's part of the last result of newFileBatch.
+	request metadatapb.StagedFile
 }
 
 // isStaged is false for a file that was reused in place.
@@ -150,7 +153,8 @@ func newPublication(plan *jobpb.Plan, stage uint32, rowKey []byte, result *jobpb
 	return publication
 }
 
-func listFiles(publications []*Publication) (files []*targetFile) {
+func listFiles(publications []*Publication) []*targetFile {
+	files := make([]*targetFile, 0, len(publications))
 	for _, publication := range publications {
 		files = append(files, publication.files...)
 	}
@@ -182,14 +186,15 @@ func (p *Publisher) visitFiles(ctx context.Context, files []*targetFile, visit f
 }
 
 // newFileBatch returns the request for files, which are staged and at least one, and the latest known state of their bucket.
-func (p *Publisher) newFileBatch(files []*targetFile) (*metadatapb.FileBatch, *clusterpb.Bucket) {
+func (p *Publisher) newFileBatch(files []*targetFile) (*metadata.FileBatch, *clusterpb.Bucket) {
 	stage, bucket := files[0].publication.stage, files[0].Bucket
 	staging := getStagedLocation(p.plan, stage, &jobpb.OutputFile{})
-	batch := &metadatapb.FileBatch{
+	batch := &metadata.FileBatch{Files: make([]*metadatapb.StagedFile, len(files)), Header: &metadatapb.FileBatch{
 		JobId: p.plan.Id, Phase: stage, Epoch: p.epoch, StagingBucketId: staging.Bucket.Id, StagingPrefix: staging.Key,
-	}
-	for _, file := range files {
-		batch.Files = append(batch.Files, &metadatapb.StagedFile{Key: file.Key, Id: file.StagedId})
+	}}
+	for index, file := range files {
+		file.request = metadatapb.StagedFile{Key: file.Key, Id: file.StagedId}
+		batch.Files[index] = &file.request
 	}
 	if current := p.objects.Member.GetMap().GetBucketByID(bucket.Id); current.GetGeneration() > bucket.Generation {
 		bucket = current
@@ -197,10 +202,10 @@ func (p *Publisher) newFileBatch(files []*targetFile) (*metadatapb.FileBatch, *c
 	return batch, bucket
 }
 
-type fileBatchCall func(context.Context, *metadatapb.BucketRef, *metadatapb.FileBatch) (rejections []error, err error)
+type fileBatchCall func(context.Context, *metadatapb.BucketRef, *metadata.FileBatch) (rejections []error, err error)
 
 func (p *Publisher) sendFileBatch(
-	ctx context.Context, bucket *clusterpb.Bucket, batch *metadatapb.FileBatch, call fileBatchCall,
+	ctx context.Context, bucket *clusterpb.Bucket, batch *metadata.FileBatch, call fileBatchCall,
 ) (rejections []error, err error) {
 	err = p.retry(func() error {
 		return p.objects.WithBucket(ctx, bucket, func(ctx context.Context, reference *metadatapb.BucketRef) (err error) {
@@ -275,7 +280,7 @@ func (p *Publisher) releaseFiles(ctx context.Context, files []*targetFile, delet
 		return nil
 	}
 	batch, bucket := p.newFileBatch(files)
-	if batch.DeletesStagedObjects = deletesStagedObjects; deletesStagedObjects {
+	if batch.Header.DeletesStagedObjects = deletesStagedObjects; deletesStagedObjects {
 		addBlobs(batch, files)
 	}
 	return p.retry(func() error { return p.objects.Metadata.ReleaseFiles(ctx, bucket.Id, batch) })

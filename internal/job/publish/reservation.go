@@ -139,8 +139,8 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 	}
 	// The bucket may have asked for more copies since a file was staged, and its audit does not cover staged files.
 	clusterMap := p.objects.Member.GetMap()
-	batch.MinCopyCount = uint32(clusterMap.CountCopiesPerSite(bucket.Id) * len(clusterMap.GetDataSites()))
-	batch.WaitsForHolds = p.hasYieldedToHolds()
+	batch.Header.MinCopyCount = uint32(clusterMap.CountCopiesPerSite(bucket.Id) * len(clusterMap.GetDataSites()))
+	batch.Header.WaitsForHolds = p.hasYieldedToHolds()
 
 	rejections, err := p.sendFileBatch(ctx, bucket, batch, p.objects.Metadata.ReserveFiles)
 	for _, publication := range publications {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -98,7 +99,7 @@ func (p *Publication) AddUnlinkedFiles(encoded []byte, node rpc.NodeID) error {
 }
 
 // addBlobs gives batch, which lists files, what a shard needs to decide their tickets.
-func addBlobs(batch *metadatapb.FileBatch, files []*targetFile) {
+func addBlobs(batch *metadata.FileBatch, files []*targetFile) {
 	type writerKey struct {
 		writer      uint64
 		node, shard uint32
@@ -117,6 +118,6 @@ func addBlobs(batch *metadatapb.FileBatch, files []*targetFile) {
 		}
 	}
 	for _, report := range latest {
-		batch.Writers = append(batch.Writers, report)
+		batch.Header.Writers = append(batch.Header.Writers, report)
 	}
 }

@@ -20,9 +20,10 @@ const reservationRetryDelay = 100 * time.Millisecond
 // so a task counts as finished only when its files are visible. A result whose files conflict becomes a failure.
 func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults func(*commitBatch) error) (err error) {
 	var publications []*publish.Publication
+	var decoder metadatapb.ResultDecoder
 	for index := range batch.commits {
 		c := &batch.commits[index]
-		if c.publication, err = r.newPublication(stage, c); err != nil {
+		if c.publication, err = r.newPublication(stage, c, &decoder); err != nil {
 			return err
 		}
 		if c.publication != nil {
@@ -48,12 +49,12 @@ func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults
 	return wait.Sleep(r.ctx, retry.AddJitter(reservationRetryDelay))
 }
 
-func (r *runner) newPublication(stage uint32, c *commit) (*publish.Publication, error) {
+func (r *runner) newPublication(stage uint32, c *commit, decoder *metadatapb.ResultDecoder) (*publish.Publication, error) {
 	if !c.outcome.GetHasFiles() {
 		return nil, nil
 	}
-	var result metadatapb.NewResult
-	if err := result.UnmarshalVTUnsafe(c.outcome.Result); err != nil {
+	result, err := decoder.DecodeResult(c.outcome.Result)
+	if err != nil {
 		return nil, err
 	}
 	publication, err := r.publisher.NewPublication(stage, result.Task, result.Body)
@@ -79,6 +80,7 @@ func listPublications(commits []commit, isSelected func(commit) bool) (publicati
 
 // reserveFiles returns the commits that can be sent, of which some may have become failures, and the others with their status.
 func (r *runner) reserveFiles(commits []commit) (ready, others []commit, _ error) {
+	ready = make([]commit, 0, len(commits))
 	if err := r.publisher.Reserve(r.ctx, listPublications(commits, commit.publishesFiles)); err != nil {
 		return nil, nil, err
 	}

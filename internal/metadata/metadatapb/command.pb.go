@@ -2241,9 +2241,10 @@ type FileBatch struct {
 	// As in ResultBatch.
 	Epoch uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// A file's staged object has the key staging_prefix and StagedFile.id.
-	StagingBucketId uint64        `protobuf:"varint,4,opt,name=staging_bucket_id,json=stagingBucketId,proto3" json:"staging_bucket_id,omitempty"`
-	StagingPrefix   string        `protobuf:"bytes,5,opt,name=staging_prefix,json=stagingPrefix,proto3" json:"staging_prefix,omitempty"`
-	Files           []*StagedFile `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
+	StagingBucketId uint64 `protobuf:"varint,4,opt,name=staging_bucket_id,json=stagingBucketId,proto3" json:"staging_bucket_id,omitempty"`
+	StagingPrefix   string `protobuf:"bytes,5,opt,name=staging_prefix,json=stagingPrefix,proto3" json:"staging_prefix,omitempty"`
+	// Encoded StagedFile messages. A reservation keeps them as they are.
+	Files [][]byte `protobuf:"bytes,6,rep,name=files,proto3" json:"files,omitempty"`
 	// reserve_files: a granted hold defers the mutation, and a queued one is overtaken. Otherwise both refuse the keys that they cover.
 	WaitsForHolds bool `protobuf:"varint,7,opt,name=waits_for_holds,json=waitsForHolds,proto3" json:"waits_for_holds,omitempty"`
 	// reserve_files: a staged object with fewer copies counts as absent.
@@ -2321,7 +2322,7 @@ func (x *FileBatch) GetStagingPrefix() string {
 	return ""
 }
 
-func (x *FileBatch) GetFiles() []*StagedFile {
+func (x *FileBatch) GetFiles() [][]byte {
 	if x != nil {
 		return x.Files
 	}
@@ -3995,14 +3996,14 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bprogress\x18\t \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x12\n" +
 	"\x04node\x18\n" +
 	" \x01(\aR\x04node\x12'\n" +
-	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"\x91\x03\n" +
+	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"\xf4\x02\n" +
 	"\tFileBatch\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12*\n" +
 	"\x11staging_bucket_id\x18\x04 \x01(\x04R\x0fstagingBucketId\x12%\n" +
-	"\x0estaging_prefix\x18\x05 \x01(\tR\rstagingPrefix\x121\n" +
-	"\x05files\x18\x06 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x12&\n" +
+	"\x0estaging_prefix\x18\x05 \x01(\tR\rstagingPrefix\x12\x14\n" +
+	"\x05files\x18\x06 \x03(\fR\x05files\x12&\n" +
 	"\x0fwaits_for_holds\x18\a \x01(\bR\rwaitsForHolds\x12$\n" +
 	"\x0emin_copy_count\x18\b \x01(\rR\fminCopyCount\x124\n" +
 	"\x16deletes_staged_objects\x18\t \x01(\bR\x14deletesStagedObjects\x127\n" +
@@ -4299,43 +4300,42 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	53, // 46: mobula.metadata.NewResult.blob:type_name -> mobula.blob.Blob
 	54, // 47: mobula.metadata.NewResult.input_id:type_name -> mobula.blob.WriteID
 	9,  // 48: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
-	23, // 49: mobula.metadata.FileBatch.files:type_name -> mobula.metadata.StagedFile
-	21, // 50: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
-	9,  // 51: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
-	23, // 52: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
-	21, // 53: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
-	48, // 54: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
-	55, // 55: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
-	56, // 56: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
-	53, // 57: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
-	57, // 58: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	43, // 59: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	27, // 60: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	58, // 61: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	54, // 62: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	29, // 63: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	47, // 64: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	48, // 65: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	59, // 66: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	32, // 67: mobula.metadata.AddPinKeys.blocks:type_name -> mobula.metadata.KeyBlock
-	43, // 68: mobula.metadata.KeyBlock.bucket:type_name -> mobula.metadata.BucketRef
-	60, // 69: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	59, // 70: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	61, // 71: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	53, // 72: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	42, // 73: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	42, // 74: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 75: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	47, // 76: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	37, // 77: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 78: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	38, // 79: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 80: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	81, // [81:81] is the sub-list for method output_type
-	81, // [81:81] is the sub-list for method input_type
-	81, // [81:81] is the sub-list for extension type_name
-	81, // [81:81] is the sub-list for extension extendee
-	0,  // [0:81] is the sub-list for field type_name
+	21, // 49: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
+	9,  // 50: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
+	23, // 51: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
+	21, // 52: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
+	48, // 53: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
+	55, // 54: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
+	56, // 55: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
+	53, // 56: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
+	57, // 57: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	43, // 58: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	27, // 59: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	58, // 60: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	54, // 61: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	29, // 62: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	47, // 63: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	48, // 64: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	59, // 65: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	32, // 66: mobula.metadata.AddPinKeys.blocks:type_name -> mobula.metadata.KeyBlock
+	43, // 67: mobula.metadata.KeyBlock.bucket:type_name -> mobula.metadata.BucketRef
+	60, // 68: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	59, // 69: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	61, // 70: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	53, // 71: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	42, // 72: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	42, // 73: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 74: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	47, // 75: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	37, // 76: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 77: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	38, // 78: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 79: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	80, // [80:80] is the sub-list for method output_type
+	80, // [80:80] is the sub-list for method input_type
+	80, // [80:80] is the sub-list for extension type_name
+	80, // [80:80] is the sub-list for extension extendee
+	0,  // [0:80] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }

@@ -1,18 +1,90 @@
 package metadatapb
 
 import (
+	"slices"
 	"strconv"
 	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 )
 
 // FormatFileID returns StagedFile.Id for a file that its node has not staged. No node may write its staged key.
 func FormatFileID(ticket *blobpb.WriteID) string {
-	id := append(strconv.AppendUint(make([]byte, 0, 32), uint64(ticket.Shard), 36), '-')
+	return string(appendFileID(make([]byte, 0, 32), ticket))
+}
+
+// IsFileIDOf reports whether id is FormatFileID(ticket).
+func IsFileIDOf(id string, ticket *blobpb.WriteID) bool {
+	return id == string(appendFileID(make([]byte, 0, 32), ticket))
+}
+
+func appendFileID(id []byte, ticket *blobpb.WriteID) []byte {
+	id = append(strconv.AppendUint(id, uint64(ticket.Shard), 36), '-')
 	id = append(strconv.AppendUint(id, ticket.Writer, 36), '-')
-	return string(strconv.AppendUint(id, ticket.Sequence, 36))
+	return strconv.AppendUint(id, ticket.Sequence, 36)
 }
 
 // IsTicketFileID reports whether id is a result of FormatFileID.
 func IsTicketFileID(id string) bool { return strings.Contains(id, "-") }
+
+// The numbers of the fields that FileDecoder treats itself.
+const (
+	fileConditionField        = 3
+	fileAttributesField       = 4
+	fileBlobField             = 7
+	attributesProvenanceField = 4
+)
+
+// FileDecoder decodes a StagedFile, usually without an allocation.
+type FileDecoder struct {
+	file       StagedFile
+	condition  Condition
+	attributes Attributes
+	provenance Provenance
+	blobDecoder
+}
+
+// DecodeFile returns a file that aliases encoded, and is valid until the next call.
+func (d *FileDecoder) DecodeFile(encoded []byte) (*StagedFile, error) {
+	d.file = StagedFile{}
+	const selected = 1<<fileConditionField | 1<<fileAttributesField | 1<<fileBlobField
+	return &d.file, decodeFields(encoded, &d.file, selected, func(number protowire.Number, value []byte) error {
+		switch number {
+		case fileConditionField:
+			d.condition, d.file.Condition = Condition{}, &d.condition
+			return d.condition.UnmarshalVTUnsafe(value)
+		case fileAttributesField:
+			return d.decodeAttributes(value)
+		}
+		d.file.Blob = &d.blob
+		return d.decodeBlob(value)
+	})
+}
+
+func (d *FileDecoder) decodeAttributes(encoded []byte) error {
+	d.attributes, d.file.Attributes = Attributes{}, &d.attributes
+	return decodeFields(encoded, &d.attributes, 1<<attributesProvenanceField, func(_ protowire.Number, value []byte) error {
+		d.provenance, d.attributes.Provenance = Provenance{}, &d.provenance
+		return d.provenance.UnmarshalVTUnsafe(value)
+	})
+}
+
+// EncodeFiles returns FileBatch.Files.
+func EncodeFiles(files []*StagedFile) (encoded [][]byte, _ error) {
+	totalSize := 0
+	for _, file := range files {
+		totalSize += file.SizeVT()
+	}
+	buffer := make([]byte, totalSize)
+	encoded = make([][]byte, len(files))
+	for index, file := range slices.Backward(files) {
+		size, err := file.MarshalToSizedBufferVT(buffer)
+		if err != nil {
+			return nil, err
+		}
+		buffer, encoded[index] = buffer[:len(buffer)-size], buffer[len(buffer)-size:]
+	}
+	return encoded, nil
+}

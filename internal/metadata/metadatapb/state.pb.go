@@ -874,12 +874,13 @@ func (x *JobState) GetPublicationSum() uint64 {
 // Reservation keeps the keys that one entry has reserved from changing, each until its file is linked or released.
 // It owns no blob. A second row, with only job_id and file_states, has the later states.
 type Reservation struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	JobId    string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
-	Phase    uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
-	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Files    []*StagedFile          `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
-	BucketId uint64                 `protobuf:"varint,6,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
+	Phase uint32                 `protobuf:"varint,2,opt,name=phase,proto3" json:"phase,omitempty"`
+	Epoch uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// Encoded StagedFile messages.
+	Files    [][]byte `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	BucketId uint64   `protobuf:"varint,6,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// As in FileBatch.
 	StagingBucketId uint64 `protobuf:"varint,7,opt,name=staging_bucket_id,json=stagingBucketId,proto3" json:"staging_bucket_id,omitempty"`
 	StagingPrefix   string `protobuf:"bytes,8,opt,name=staging_prefix,json=stagingPrefix,proto3" json:"staging_prefix,omitempty"`
@@ -940,7 +941,7 @@ func (x *Reservation) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Reservation) GetFiles() []*StagedFile {
+func (x *Reservation) GetFiles() [][]byte {
 	if x != nil {
 		return x.Files
 	}
@@ -1770,12 +1771,12 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"\x06counts\x18\x03 \x03(\v2\x1b.mobula.metadata.PhaseCountR\x06counts\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12#\n" +
 	"\rrestore_count\x18\x05 \x01(\x04R\frestoreCount\x12'\n" +
-	"\x0fpublication_sum\x186 \x01(\x06R\x0epublicationSum\"\x9a\x02\n" +
+	"\x0fpublication_sum\x186 \x01(\x06R\x0epublicationSum\"\xfd\x01\n" +
 	"\vReservation\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x121\n" +
-	"\x05files\x18\x05 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x12\x1b\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x14\n" +
+	"\x05files\x18\x05 \x03(\fR\x05files\x12\x1b\n" +
 	"\tbucket_id\x18\x06 \x01(\x04R\bbucketId\x12*\n" +
 	"\x11staging_bucket_id\x18\a \x01(\x04R\x0fstagingBucketId\x12%\n" +
 	"\x0estaging_prefix\x18\b \x01(\tR\rstagingPrefix\x12\x1f\n" +
@@ -1890,13 +1891,12 @@ var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(*UnidentifiedRequest)(nil), // 21: mobula.metadata.UnidentifiedRequest
 	(*Progress)(nil),            // 22: mobula.metadata.Progress
 	(*PhaseCount)(nil),          // 23: mobula.metadata.PhaseCount
-	(*StagedFile)(nil),          // 24: mobula.metadata.StagedFile
-	(*OutputNaming)(nil),        // 25: mobula.metadata.OutputNaming
-	(*Selector)(nil),            // 26: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 27: mobula.metadata.SuffixRule
-	(*Object)(nil),              // 28: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),      // 29: mobula.blob.WriteID
-	(*Mutation)(nil),            // 30: mobula.metadata.Mutation
+	(*OutputNaming)(nil),        // 24: mobula.metadata.OutputNaming
+	(*Selector)(nil),            // 25: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 26: mobula.metadata.SuffixRule
+	(*Object)(nil),              // 27: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),      // 28: mobula.blob.WriteID
+	(*Mutation)(nil),            // 29: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	3,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
@@ -1906,22 +1906,21 @@ var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	21, // 4: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
 	22, // 5: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
 	23, // 6: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	24, // 7: mobula.metadata.Reservation.files:type_name -> mobula.metadata.StagedFile
-	25, // 8: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
-	0,  // 9: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	26, // 10: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
-	12, // 11: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	27, // 12: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	28, // 13: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	29, // 14: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	29, // 15: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	30, // 16: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	17, // 17: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	24, // 7: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
+	0,  // 8: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
+	25, // 9: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	12, // 10: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
+	26, // 11: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	27, // 12: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	28, // 13: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	28, // 14: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	29, // 15: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	17, // 16: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }

@@ -295,11 +295,16 @@ func (m *Machine) allocateNumber() uint64 {
 }
 
 func (m *Machine) putRow(key []byte, value row) {
+	m.objects.removeRow(key)
+	m.putUncachedRow(key, value)
+}
+
+// putUncachedRow takes a key that objectCache cannot hold, such as an absent one.
+func (m *Machine) putUncachedRow(key []byte, value row) {
 	if key[0] == tableObject {
 		m.recordObjectWrite(key)
 	}
 	m.filters.addKey(key)
-	m.objects.removeRow(key)
 	_, err := value.MarshalToSizedBufferVT(m.buffer.addRow(key, value.SizeVT(), false))
 	m.recordError(err)
 }

@@ -101,9 +101,10 @@ func (m *Machine) replaceObject(reference *metadatapb.BucketRef, key []byte, cur
 	}
 	if current != nil {
 		m.supersedeVersion(bucket, current)
+		m.objects.removeRow(key)
 	}
 	object.Index, object.Lock = m.index, nil
-	m.putRow(key, object)
+	m.putUncachedRow(key, object)
 	m.linkCopies(object.Blob.Copies, key)
 	bucket.ObjectCount++
 	bucket.ObjectBytes += object.Blob.Size

@@ -6,6 +6,7 @@ package shard
 import (
 	"bytes"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -46,7 +47,7 @@ func (m *Machine) withOutputLookup(bucket *metadatapb.BucketRef, batch *metadata
 	}
 	if isExclusive {
 		mostRecent := m.exclusivePrefixes[max(0, len(m.exclusivePrefixes)+1-maxExclusivePrefixCount):]
-		m.exclusivePrefixes = append(mostRecent, exclusivePrefix{prefix, batch.JobId, batch.Phase})
+		m.exclusivePrefixes = append(mostRecent, exclusivePrefix{prefix, strings.Clone(batch.JobId), batch.Phase})
 	}
 }
 

@@ -115,6 +115,9 @@ func (q *queryRun) scanTable(table metadatapb.Table) {
 		q.readRecovery()
 	case metadatapb.Table_TABLE_RESERVATIONS:
 		q.answer.Reservations = scanRows[metadatapb.Reservation](q, tableReservation)
+		for _, reservation := range q.answer.Reservations {
+			reservation.Files = nil
+		}
 	case metadatapb.Table_TABLE_UPLOADS:
 		q.scanPrefixPage([]byte{tableUpload}, q.addUpload)
 	default:

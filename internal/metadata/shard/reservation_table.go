@@ -31,34 +31,53 @@ type reservationGroup struct {
 	number    uint64
 	openCount int
 	isChanged bool
+	// storage has a fileReservation for each of Files, and never exceeds its capacity.
+	storage []fileReservation
+}
+
+// fileIdentity has the fields of a reserved file that are needed before its link.
+type fileIdentity struct {
+	key, id string
+	ticket  WriteKey
+}
+
+func identifyFile(file *metadatapb.StagedFile) fileIdentity {
+	id := file.Blob.GetId()
+	return fileIdentity{file.Key, file.Id, WriteKey{id.GetWriter(), id.GetSequence()}}
 }
 
 // fileReservation is the reservation of one key.
 type fileReservation struct {
 	group *reservationGroup
 	index int
+	fileIdentity
 }
 
-func (r *fileReservation) getFile() *metadatapb.StagedFile { return r.group.Files[r.index] }
+func (r *fileReservation) getEncodedFile() []byte { return r.group.Files[r.index] }
 
 func (r *fileReservation) getState() *byte { return &r.group.FileStates[r.index] }
 
-func (r *fileReservation) getKey() objectKey { return objectKey{r.group.BucketId, r.getFile().Key} }
-
-func (r *fileReservation) getTicket() WriteKey {
-	id := r.getFile().Blob.GetId()
-	return WriteKey{id.GetWriter(), id.GetSequence()}
-}
+func (r *fileReservation) getKey() objectKey { return objectKey{r.group.BucketId, r.key} }
 
 func (r *fileReservation) makeStagedKey() []byte {
-	return makeKey(tableObject, r.group.StagingBucketId, r.group.StagingPrefix+r.getFile().Id)
+	return makeKey(tableObject, r.group.StagingBucketId, r.group.StagingPrefix+r.id)
 }
 
 func newReservationGroup(bucketID uint64, batch *metadatapb.FileBatch) *reservationGroup {
-	return &reservationGroup{Reservation: &metadatapb.Reservation{
+	count := len(batch.Files)
+	return &reservationGroup{storage: make([]fileReservation, 0, count), Reservation: &metadatapb.Reservation{
 		JobId: batch.JobId, Phase: batch.Phase, Epoch: batch.Epoch, BucketId: bucketID,
 		StagingBucketId: batch.StagingBucketId, StagingPrefix: batch.StagingPrefix,
+		Files: make([][]byte, 0, count), FileStates: make([]byte, 0, count),
 	}}
+}
+
+func (r *rowReader) decodeReservedFile(decoder *metadatapb.FileDecoder, encoded []byte) *metadatapb.StagedFile {
+	file, err := decoder.DecodeFile(encoded)
+	if err != nil {
+		r.recordDecodeError([]byte{tableReservation}, err)
+	}
+	return file
 }
 
 func (m *Machine) loadReservations() {
@@ -73,10 +92,12 @@ func (m *Machine) loadReservations() {
 			groups[len(groups)-1].FileStates = row.FileStates
 		}
 	})
+	var decoder metadatapb.FileDecoder
 	for _, group := range groups {
 		for index, state := range group.FileStates {
 			if state&fileHasEnded == 0 {
-				m.indexReservation(&fileReservation{group, index})
+				file := m.decodeReservedFile(&decoder, group.Files[index])
+				m.indexReservation(&fileReservation{group, index, identifyFile(file)})
 			}
 		}
 	}
@@ -85,14 +106,16 @@ func (m *Machine) loadReservations() {
 func (t *reservationTable) indexReservation(reservation *fileReservation) {
 	t.reservations[reservation.getKey()] = reservation
 	if reservation.group.openCount++; *reservation.getState()&fileIsStaged == 0 {
-		t.unstagedFiles[reservation.getTicket()] = reservation
+		t.unstagedFiles[reservation.ticket] = reservation
 	}
 }
 
 // addReservation takes a group without a row.
-func (t *reservationTable) addReservation(group *reservationGroup, file *metadatapb.StagedFile, state byte) {
-	group.Files, group.FileStates = append(group.Files, file), append(group.FileStates, 0)
-	reservation := &fileReservation{group, len(group.Files) - 1}
+func (t *reservationTable) addReservation(group *reservationGroup, identity fileIdentity, encoded []byte, state byte) {
+	index := len(group.Files)
+	group.Files, group.FileStates = append(group.Files, encoded), append(group.FileStates, 0)
+	group.storage = append(group.storage, fileReservation{group, index, identity})
+	reservation := &group.storage[index]
 	t.setFileState(reservation, state)
 	t.indexReservation(reservation)
 }
@@ -100,7 +123,7 @@ func (t *reservationTable) addReservation(group *reservationGroup, file *metadat
 func (t *reservationTable) removeReservation(reservation *fileReservation) {
 	delete(t.reservations, reservation.getKey())
 	if reservation.group.openCount--; *reservation.getState()&fileIsStaged == 0 {
-		delete(t.unstagedFiles, reservation.getTicket())
+		delete(t.unstagedFiles, reservation.ticket)
 	}
 	t.setFileState(reservation, fileHasEnded)
 }

@@ -56,22 +56,31 @@ func (m *Machine) hasReservedKey(isSelected func(objectKey) bool) bool {
 
 // waitsForHold reports whether pin defers a batch of reservations.
 func (m *Machine) waitsForHold(bucketID uint64, batch *metadatapb.FileBatch, pin *pinState) bool {
-	return batch.WaitsForHolds && slices.ContainsFunc(batch.Files, func(file *metadatapb.StagedFile) bool {
-		return m.holdsKey(pin, bucketID, file.Key)
+	var decoder metadatapb.FileDecoder
+	return batch.WaitsForHolds && slices.ContainsFunc(batch.Files, func(encoded []byte) bool {
+		file, err := decoder.DecodeFile(encoded)
+		return err == nil && m.holdsKey(pin, bucketID, file.Key)
 	})
 }
 
 // applyToFiles decides each file by itself, unless a later epoch of the job has fenced the shard.
+// file is valid only during the call of apply.
 func (m *Machine) applyToFiles(
-	bucketID uint64, batch *metadatapb.FileBatch, apply func(objectKey, *metadatapb.StagedFile) metadatapb.Code,
+	bucketID uint64, batch *metadatapb.FileBatch,
+	apply func(key objectKey, file *metadatapb.StagedFile, encoded []byte) metadatapb.Code,
 ) *metadatapb.Outcome {
 	if batch.Epoch < m.getJobState(batch.JobId, false).Epoch {
 		return newOutcome(metadatapb.Code_CODE_JOB_REVISION)
 	}
 	defer m.saveReservations()
 	codes := make([]metadatapb.Code, len(batch.Files))
-	for index, file := range batch.Files {
-		codes[index] = apply(objectKey{bucketID, file.Key}, file)
+	var decoder metadatapb.FileDecoder
+	for index, encoded := range batch.Files {
+		if file, err := decoder.DecodeFile(encoded); err != nil {
+			codes[index] = metadatapb.Code_CODE_INVALID
+		} else {
+			codes[index] = apply(objectKey{bucketID, file.Key}, file, encoded)
+		}
 	}
 	if slices.ContainsFunc(codes, func(code metadatapb.Code) bool { return code != metadatapb.Code_CODE_OK }) {
 		return &metadatapb.Outcome{ResultCodes: codes}
@@ -83,7 +92,7 @@ func (m *Machine) applyToFiles(
 func (m *Machine) findOwnReservation(
 	key objectKey, batch *metadatapb.FileBatch, file *metadatapb.StagedFile,
 ) *fileReservation {
-	if own := m.reservations[key]; own != nil && own.group.JobId == batch.JobId && own.getFile().Id == file.Id {
+	if own := m.reservations[key]; own != nil && own.group.JobId == batch.JobId && own.id == file.Id {
 		return own
 	}
 	return nil
@@ -99,12 +108,12 @@ func (m *Machine) reserveFiles(bucketID uint64, batch *metadatapb.FileBatch) *me
 	}
 	m.releaseOverdueBackups()
 	tickets, group := m.recordWriterReports(batch), newReservationGroup(bucketID, batch)
-	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
+	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile, encoded []byte) metadatapb.Code {
 		if own := m.findOwnReservation(key, batch, file); own != nil {
 			// The new group has the epoch of this request.
 			state := *own.getState()
 			m.removeReservation(own)
-			m.addReservation(group, own.getFile(), state)
+			m.addReservation(group, own.fileIdentity, own.getEncodedFile(), state)
 			return metadatapb.Code_CODE_OK
 		}
 		state, code := m.checkReservation(key, batch, file)
@@ -113,7 +122,7 @@ func (m *Machine) reserveFiles(bucketID uint64, batch *metadatapb.FileBatch) *me
 		}
 		stagingState, code := tickets.acquireBlob(batch, file)
 		if code == metadatapb.Code_CODE_OK {
-			m.addReservation(group, file, state|stagingState)
+			m.addReservation(group, identifyFile(file), encoded, state|stagingState)
 		}
 		return code
 	})
@@ -163,10 +172,11 @@ func (m *Machine) checkReservation(
 // linkFiles publishes each file once. A file gets CODE_NO_SUCH_KEY only if a restore or the job's closing has preceded it.
 func (m *Machine) linkFiles(bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch) *metadatapb.Outcome {
 	defer m.grantQueuedHolds()
-	return m.applyToFiles(bucket.Id, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
+	linker := &fileLinker{Machine: m, bucket: bucket, key: makeKey(tableObject, bucket.Id, "")}
+	return m.applyToFiles(bucket.Id, batch, func(key objectKey, file *metadatapb.StagedFile, _ []byte) metadatapb.Code {
 		own, hasTicketID := m.findOwnReservation(key, batch, file), metadatapb.IsTicketFileID(file.Id)
 		switch {
-		case own != nil && !m.linkFile(bucket, own):
+		case own != nil && !linker.linkFile(own):
 			return metadatapb.Code_CODE_NO_SUCH_KEY
 		case own != nil && hasTicketID:
 			m.getJobState(batch.JobId, true).PublicationSum += checksum.Compute([]byte(file.Id))
@@ -181,14 +191,27 @@ func (m *Machine) linkFiles(bucket *metadatapb.BucketRef, batch *metadatapb.File
 	})
 }
 
+// fileLinker links the files of one batch. It reuses its buffers, since a record is encoded at once.
+type fileLinker struct {
+	*Machine
+	bucket  *metadatapb.BucketRef
+	decoder metadatapb.FileDecoder
+	record  metadatapb.Object
+	key     []byte
+}
+
 // linkFile ends a reservation. A staged record moves to a later key of tableObject, so a scan of all blobs that is under
 // way still meets it.
-func (m *Machine) linkFile(bucket *metadatapb.BucketRef, reservation *fileReservation) (isLinked bool) {
-	file, state := reservation.getFile(), *reservation.getState()
+func (l *fileLinker) linkFile(reservation *fileReservation) (isLinked bool) {
+	m, bucket, object := l.Machine, l.bucket, &l.record
+	file, state := m.decodeReservedFile(&l.decoder, reservation.getEncodedFile()), *reservation.getState()
 	m.removeReservation(reservation)
-	object := &metadatapb.Object{
-		Key: file.Key, Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: max(file.ModifiedUnixMs, m.header.ClockUnixMs),
+	*object = metadatapb.Object{
+		Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: max(file.ModifiedUnixMs, m.header.ClockUnixMs),
 		Attributes: file.Attributes, Siblings: file.Siblings,
+	}
+	if isVersioned(bucket, m.getBucket(bucket.Id, false)) {
+		object.Key = file.Key
 	}
 	if state&fileIsStaged != 0 {
 		stagedKey := reservation.makeStagedKey()
@@ -200,15 +223,15 @@ func (m *Machine) linkFile(bucket *metadatapb.BucketRef, reservation *fileReserv
 		m.deleteRow(stagedKey)
 		object.Blob, object.Md5, object.PartCount, object.PartRuns = staged.Blob, staged.Md5, staged.PartCount, staged.PartRuns
 	}
-	key := makeKey(tableObject, bucket.Id, file.Key)
+	l.key = append(l.key[:numberKeySize], file.Key...)
 	var current *metadatapb.Object
 	if state&fileHasNewKey == 0 {
-		current = getRow[metadatapb.Object](&m.rowReader, key)
+		current = getRow[metadatapb.Object](&m.rowReader, l.key)
 	}
 	if file.Condition.GetKeepsTags() && file.Attributes != nil {
 		file.Attributes.Tags = current.GetAttributes().GetTags()
 	}
-	m.replaceObject(bucket, key, current, object)
+	m.replaceObject(bucket, l.key, current, object)
 	return true
 }
 
@@ -216,7 +239,7 @@ func (m *Machine) linkFile(bucket *metadatapb.BucketRef, reservation *fileReserv
 func (m *Machine) releaseFiles(bucketID uint64, batch *metadatapb.FileBatch) *metadatapb.Outcome {
 	defer m.grantQueuedHolds()
 	tickets := m.recordWriterReports(batch)
-	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile) metadatapb.Code {
+	return m.applyToFiles(bucketID, batch, func(key objectKey, file *metadatapb.StagedFile, _ []byte) metadatapb.Code {
 		if own := m.findOwnReservation(key, batch, file); own != nil {
 			m.releaseReservation(own)
 		}

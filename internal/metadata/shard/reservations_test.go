@@ -38,20 +38,33 @@ func (s *reservationScenario) putKey(key string) metadatapb.Code {
 	return s.applyOperation(newPut(s.index+1, key)).GetCode()
 }
 
-func newFileBatch(keys ...string) *metadatapb.FileBatch {
-	batch := &metadatapb.FileBatch{JobId: "job", Epoch: 1, StagingBucketId: testBucketID, StagingPrefix: stagingPrefix}
+// testFileBatch has its files decoded.
+type testFileBatch struct {
+	*metadatapb.FileBatch
+	Files []*metadatapb.StagedFile
+}
+
+func (b *testFileBatch) encodeFiles() *metadatapb.FileBatch {
+	b.FileBatch.Files, _ = metadatapb.EncodeFiles(b.Files) // A StagedFile has no field whose encoding can fail.
+	return b.FileBatch
+}
+
+func newFileBatch(keys ...string) *testFileBatch {
+	batch := &testFileBatch{
+		FileBatch: &metadatapb.FileBatch{JobId: "job", Epoch: 1, StagingBucketId: testBucketID, StagingPrefix: stagingPrefix},
+	}
 	for _, key := range keys {
 		batch.Files = append(batch.Files, &metadatapb.StagedFile{Key: key, Id: key})
 	}
 	return batch
 }
 
-func (s *reservationScenario) reserveFiles(batch *metadatapb.FileBatch) *metadatapb.Outcome {
-	return s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: batch}})
+func (s *reservationScenario) reserveFiles(batch *testFileBatch) *metadatapb.Outcome {
+	return s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: batch.encodeFiles()}})
 }
 
 func (s *reservationScenario) linkFiles(keys ...string) *metadatapb.Outcome {
-	return s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: newFileBatch(keys...)}})
+	return s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: newFileBatch(keys...).encodeFiles()}})
 }
 
 func (s *reservationScenario) beginHold(id string, priority int64, key string) {

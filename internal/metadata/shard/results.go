@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -51,6 +52,7 @@ func (m *Machine) commitBatch(bucket *metadatapb.BucketRef, batch *metadatapb.Re
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
 	w := newBatchApplier(m, bucket, batch, state)
+	defer resultBuffers.Put(w.rowBuffer)
 	outcome := &metadatapb.Outcome{ResultCodes: make([]metadatapb.Code, len(batch.Results))}
 	m.withOutputLookup(bucket, batch, func(getObject func([]byte) *metadatapb.Object) {
 		for position, encoded := range batch.Results {
@@ -83,16 +85,21 @@ type batchApplier struct {
 	rowBlock                uint32
 	committedCount          int
 
-	decoder        metadatapb.ResultDecoder
-	key, rowBuffer []byte
-	record         metadatapb.Object
+	decoder metadatapb.ResultDecoder
+	key     []byte
+	record  metadatapb.Object
+	// rowBuffer holds the elements of row.Results.
+	rowBuffer *[]byte
 }
+
+var resultBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func newBatchApplier(m *Machine, bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch, state *metadatapb.JobState) *batchApplier {
 	w := &batchApplier{
 		Machine: m, bucket: bucket, request: batch, state: state, key: makeKey(tableObject, bucket.GetId(), ""),
 		committed: ordinalBitmap{machine: m, prefix: makeResultKey(batch.JobId, ^batch.Phase, nil), chunks: map[uint64][]byte{}},
 		row:       metadatapb.ResultRow{Naming: batch.Naming, Results: make([][]byte, 0, len(batch.Results))},
+		rowBuffer: resultBuffers.Get().(*[]byte),
 	}
 	if w.record.ModifiedUnixMs = m.getTime(); batch.Provenance != nil {
 		w.record.Attributes = &metadatapb.Attributes{Provenance: batch.Provenance}
@@ -142,20 +149,18 @@ func (w *batchApplier) applyResult(result *metadatapb.NewResult, getObject func(
 	w.committedCount++
 	w.committed.insert(result.Ordinal)
 	countResult(w.state, w.request.Phase, result.Failed)
-	size := stored.SizeVT()
-	if size > len(w.rowBuffer) {
-		w.rowBuffer = make([]byte, size*min(cap(w.row.Results)-len(w.row.Results), 64))
-	}
-	_, err := stored.MarshalToSizedBufferVT(w.rowBuffer[:size])
+	start, size := len(*w.rowBuffer), stored.SizeVT()
+	*w.rowBuffer = slices.Grow(*w.rowBuffer, size)[:start+size]
+	_, err := stored.MarshalToSizedBufferVT((*w.rowBuffer)[start:])
 	w.recordError(err)
-	w.row.Results, w.rowBuffer = append(w.row.Results, w.rowBuffer[:size]), w.rowBuffer[size:]
+	w.row.Results = append(w.row.Results, (*w.rowBuffer)[start:])
 	return metadatapb.Code_CODE_OK
 }
 
 func (w *batchApplier) flushRow() {
 	if len(w.row.Results) > 0 {
 		w.putRow(makeResultKey(w.request.JobId, w.request.Phase, w.firstTask), &w.row)
-		w.row.Results = w.row.Results[:0]
+		w.row.Results, *w.rowBuffer = w.row.Results[:0], (*w.rowBuffer)[:0]
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"hash/maphash"
 	"slices"
 
+	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/cockroachdb/pebble/v2"
 )
 
@@ -125,10 +126,22 @@ func (b *rowBuffer) sortRows(order []uint64, depth int) {
 		for end < len(order) && order[end]>>rowIndexBits == order[start]>>rowIndexBits {
 			end++
 		}
-		if end-start > 1 {
+		if end-start == len(order) && end > 1 {
+			b.sortRows(order, b.measureCommonPrefix(order, depth+digitSize))
+		} else if end-start > 1 {
 			b.sortRows(order[start:end], depth+digitSize)
 		}
 	}
+}
+
+// measureCommonPrefix returns the number of bytes that the keys of order share, which is at least depth.
+// The keys of a job's outputs differ only after some 80 bytes.
+func (b *rowBuffer) measureCommonPrefix(order []uint64, depth int) int {
+	common := b.getKey(b.rows[order[0]&rowIndexMask])[depth:]
+	for _, element := range order[1:] {
+		common = common[:crbytes.CommonPrefix(common, b.getKey(b.rows[element&rowIndexMask])[depth:])]
+	}
+	return depth + len(common)
 }
 
 // flushRows moves all changes to batch.

@@ -74,6 +74,7 @@ func TestBufferedRowsAreSortedByKey(t *testing.T) {
 			key[index] = byte(-random.IntN(2))
 		}
 		buffer.addRow(key, 0, false)
+		buffer.addRow(append([]byte("a prefix that many keys share"), key[1:]...), 0, false)
 	}
 	batch := new(pebble.Batch)
 	rowCount := len(buffer.rows)

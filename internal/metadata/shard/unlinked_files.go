@@ -33,7 +33,7 @@ func (t fileTickets) findUndecidedTicket(file *metadatapb.StagedFile) (state *by
 	if id == nil || id.Shard != t.shard || !t.isReported[id.Writer] {
 		return nil
 	}
-	if file.Id != metadatapb.FormatFileID(id) || validateNewBlob(file.Blob, id) != nil {
+	if !metadatapb.IsFileIDOf(file.Id, id) || validateNewBlob(file.Blob, id) != nil {
 		return nil
 	}
 	writer := t.getWriter(id.Writer, true)
@@ -71,11 +71,11 @@ func (m *Machine) stageFile(reservation *fileReservation) {
 	if reservation == nil {
 		return
 	}
-	file := reservation.getFile()
+	file := m.decodeReservedFile(new(metadatapb.FileDecoder), reservation.getEncodedFile())
 	// Only this ticket can write the key. That need not hash to this shard, since nothing looks it up.
 	staged := &metadatapb.Object{Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: file.ModifiedUnixMs}
 	m.replaceObject(&metadatapb.BucketRef{Id: reservation.group.StagingBucketId}, reservation.makeStagedKey(), nil, staged)
-	delete(m.unstagedFiles, reservation.getTicket())
+	delete(m.unstagedFiles, reservation.ticket)
 	m.setFileState(reservation, fileIsStaged)
 }
 
@@ -90,7 +90,7 @@ func (m *Machine) stageFiles(isSelected func(ticket WriteKey) bool) {
 
 // releaseReservation ends one without a link. The ticket of a file that is not staged is undecided again.
 func (m *Machine) releaseReservation(reservation *fileReservation) {
-	if ticket := reservation.getTicket(); *reservation.getState()&fileIsStaged == 0 {
+	if ticket := reservation.ticket; *reservation.getState()&fileIsStaged == 0 {
 		m.setSequenceState(&metadatapb.Mutation{Writer: ticket.Writer, Sequence: ticket.Sequence}, sequenceUndecided)
 	}
 	m.removeReservation(reservation)

@@ -11,7 +11,7 @@ import (
 )
 
 // newUnlinkedBatch returns the file "a" with sequence 1 of a node's writer, which is its only open one.
-func (s *reservationScenario) newUnlinkedBatch() *metadatapb.FileBatch {
+func (s *reservationScenario) newUnlinkedBatch() *testFileBatch {
 	const writer, node = 777, 9
 	id, batch := &blobpb.WriteID{Shard: s.machine.shard, Writer: writer, Sequence: 1}, newFileBatch("a")
 	batch.Files[0].Id = metadatapb.FormatFileID(id)
@@ -21,9 +21,9 @@ func (s *reservationScenario) newUnlinkedBatch() *metadatapb.FileBatch {
 	return batch
 }
 
-func (s *reservationScenario) releaseFiles(batch *metadatapb.FileBatch, deletesStagedObjects bool) {
+func (s *reservationScenario) releaseFiles(batch *testFileBatch, deletesStagedObjects bool) {
 	batch.DeletesStagedObjects = deletesStagedObjects
-	require.Nil(s.t, s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: batch}}))
+	require.Nil(s.t, s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: batch.encodeFiles()}}))
 }
 
 func TestUnlinkedFileCanBeReservedAgainUntilItsLink(t *testing.T) {
@@ -35,7 +35,7 @@ func TestUnlinkedFileCanBeReservedAgainUntilItsLink(t *testing.T) {
 	}
 	batch := s.newUnlinkedBatch()
 	require.Nil(t, s.reserveFiles(batch))
-	require.Nil(t, s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: batch}}))
+	require.Nil(t, s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: batch.encodeFiles()}}))
 	s.releaseFiles(s.newUnlinkedBatch(), true)
 	require.Len(t, s.findObject("a").Blob.Copies, 2)
 	require.EqualValues(t, 1, s.machine.getBucket(testBucketID, false).ObjectCount)
@@ -56,14 +56,14 @@ func TestDiscardedFileCannotBeReserved(t *testing.T) {
 }
 
 func TestReservationRefusesAFileWhoseCopiesMayBeCollected(t *testing.T) {
-	for name, change := range map[string]func(*metadatapb.FileBatch){
-		"closed ticket":           func(b *metadatapb.FileBatch) { b.Writers[0].Progress.OpenDistances = nil },
-		"lost writer":             func(b *metadatapb.FileBatch) { b.Writers[0].Progress.Registered = true },
-		"no report":               func(b *metadatapb.FileBatch) { b.Writers = nil },
-		"another shard's report":  func(b *metadatapb.FileBatch) { b.Writers[0].Shard++ },
-		"another file's ID":       func(b *metadatapb.FileBatch) { b.Files[0].Id = "other" },
-		"another ticket's copy":   func(b *metadatapb.FileBatch) { b.Files[0].Blob.Copies[0].Id = &blobpb.WriteID{} },
-		"fewer copies than asked": func(b *metadatapb.FileBatch) { b.MinCopyCount = 4 },
+	for name, change := range map[string]func(*testFileBatch){
+		"closed ticket":           func(b *testFileBatch) { b.Writers[0].Progress.OpenDistances = nil },
+		"lost writer":             func(b *testFileBatch) { b.Writers[0].Progress.Registered = true },
+		"no report":               func(b *testFileBatch) { b.Writers = nil },
+		"another shard's report":  func(b *testFileBatch) { b.Writers[0].Shard++ },
+		"another file's ID":       func(b *testFileBatch) { b.Files[0].Id = "other" },
+		"another ticket's copy":   func(b *testFileBatch) { b.Files[0].Blob.Copies[0].Id = &blobpb.WriteID{} },
+		"fewer copies than asked": func(b *testFileBatch) { b.MinCopyCount = 4 },
 	} {
 		s := newReservationScenario(t)
 		batch := s.newUnlinkedBatch()
@@ -84,15 +84,15 @@ func TestReservationRefusesCopiesOfAnOlderPlacement(t *testing.T) {
 
 // Each of these events would otherwise let maintenance delete or overlook the copies of a committed result's file.
 func TestReservedFileIsStagedBeforeItsProtectionEnds(t *testing.T) {
-	for name, newEvent := range map[string]func(*metadatapb.FileBatch) *metadatapb.Mutation{
-		"closed ticket": func(batch *metadatapb.FileBatch) *metadatapb.Mutation {
+	for name, newEvent := range map[string]func(*testFileBatch) *metadatapb.Mutation{
+		"closed ticket": func(batch *testFileBatch) *metadatapb.Mutation {
 			batch.Files, batch.Writers[0].Progress = nil, &metadatapb.Progress{Revision: 2, Mark: 2}
-			return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: batch}}
+			return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: batch.encodeFiles()}}
 		},
-		"expired writer": func(batch *metadatapb.FileBatch) *metadatapb.Mutation {
+		"expired writer": func(batch *testFileBatch) *metadatapb.Mutation {
 			return &metadatapb.Mutation{Operation: &metadatapb.Mutation_ExpireWriter{ExpireWriter: batch.Writers[0].Writer}}
 		},
-		"placement fence": func(*metadatapb.FileBatch) *metadatapb.Mutation {
+		"placement fence": func(*testFileBatch) *metadatapb.Mutation {
 			return &metadatapb.Mutation{Operation: &metadatapb.Mutation_FencePlacement{FencePlacement: 3}}
 		},
 	} {
@@ -103,7 +103,7 @@ func TestReservedFileIsStagedBeforeItsProtectionEnds(t *testing.T) {
 		require.Len(t, s.dumpRows(tableCopy, tableCopy), 2, name)
 		require.Nil(t, s.reserveFiles(s.newUnlinkedBatch()), name)
 		for range 2 {
-			link := &metadatapb.Mutation_LinkFiles{LinkFiles: s.newUnlinkedBatch()}
+			link := &metadatapb.Mutation_LinkFiles{LinkFiles: s.newUnlinkedBatch().encodeFiles()}
 			require.Nil(t, s.applyOperation(&metadatapb.Mutation{Operation: link}), name)
 		}
 		require.Len(t, s.dumpRows(tableObject, tableObject), 1, name)

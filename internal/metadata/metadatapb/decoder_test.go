@@ -1,0 +1,51 @@
+package metadatapb
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+)
+
+func TestReusedFileDecoderKeepsNothingOfThePreviousFile(t *testing.T) {
+	id := &blobpb.WriteID{Shard: 1, Writer: 2, Sequence: 3}
+	usual := &StagedFile{
+		Key: strings.Repeat("k", 200), Id: FormatFileID(id), Condition: &Condition{MustNotExist: true}, ModifiedUnixMs: 4,
+		Attributes: &Attributes{Provenance: &Provenance{JobId: "job", InputUrl: "url"}}, Md5: []byte{5}, PlacementEpoch: 6,
+		Blob: &blobpb.Blob{Id: id, Size: 7, Copies: []*blobpb.Copy{{Node: 8, Id: id}, {Node: 9, Id: id}}},
+	}
+	files := []*StagedFile{
+		usual, {Key: "link", Id: "id"}, usual, {Condition: &Condition{}, Attributes: &Attributes{}, Blob: &blobpb.Blob{}}, {},
+		{Attributes: &Attributes{Tags: []*Pair{{Name: "tag"}}, Provenance: &Provenance{}}, Siblings: &Siblings{AttemptHash: 1}}, usual,
+	}
+	encoded, err := EncodeFiles(files)
+	require.NoError(t, err)
+	var decoder FileDecoder
+	for index, expected := range files {
+		actual, err := decoder.DecodeFile(encoded[index])
+		require.NoError(t, err)
+		require.True(t, proto.Equal(expected, actual), "expected %v, got %v", expected, actual)
+	}
+	require.Zero(t, testing.AllocsPerRun(3, func() { _, _ = decoder.DecodeFile(encoded[0]) }))
+	for size := range encoded[0] {
+		_, err := decoder.DecodeFile(encoded[0][:size])
+		require.Equal(t, new(StagedFile).UnmarshalVT(encoded[0][:size]) == nil, err == nil, "the first %d bytes", size)
+	}
+}
+
+func TestOperationIsRecognizedWithoutDecoding(t *testing.T) {
+	fields := new(Mutation).ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
+	for index := range fields.Len() {
+		mutation := &Mutation{Writer: 1, Sequence: 2, Bucket: &BucketRef{Id: 3}, Attempt: &Attempt{Number: 4}}
+		mutation.ProtoReflect().Set(fields.Get(index), mutation.ProtoReflect().NewField(fields.Get(index)))
+		encoded, err := mutation.MarshalVT()
+		require.NoError(t, err)
+		isResultBatch := mutation.GetCommitBatch() != nil
+		require.Equal(t, isResultBatch, IsResultBatch(encoded), fields.Get(index).Name())
+		isFileBatch := mutation.GetReserveFiles() != nil || mutation.GetLinkFiles() != nil
+		require.Equal(t, isResultBatch || isFileBatch, IsJobBatch(encoded), fields.Get(index).Name())
+	}
+}
