@@ -131,7 +131,7 @@ func (c *Client) applyFileBatch(
 		})
 		// The reservation pays for the link too, because writes and snapshots wait for that.
 		if mutation.GetReserveFiles() != nil {
-			ctx = credit.WithWork(ctx, credit.Work{Class: credit.Job, Cost: 2 * uint32(len(files))})
+			ctx = credit.WithWork(ctx, credit.Work{Class: credit.Job, Cost: uint32(len(files))})
 		}
 		outcome, err := c.applyToShard(ctx, shardID, mutation, direct)
 		rejections := make([]error, len(files))

@@ -15,8 +15,12 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-// idleReportsPerTick is about how many nodes tell one shard in each progressInterval that their exported tickets are closed.
-const idleReportsPerTick = 32
+const (
+	// idleReportsPerTick is about how many nodes tell one shard in each progressInterval that their exported tickets are closed.
+	idleReportsPerTick = 32
+	// maxReportDelayTickCount bounds the time before the first of those reports.
+	maxReportDelayTickCount = 8
+)
 
 // ErrKeyBusy means that a result's output key has a staged write. The result can be sent again.
 var ErrKeyBusy = errors.New("output key has an undecided write")
@@ -51,7 +55,9 @@ func (c *Client) exportProgress(t *Ticket) (*metadatapb.Progress, error) {
 	t.writer.mutex.Lock()
 	defer t.writer.mutex.Unlock()
 	// All nodes of a job fall idle together, and each then reports to each shard. So a large cluster spreads those reports.
-	t.writer.idleTickCount = -rand.IntN(1 + len(c.member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))/idleReportsPerTick)
+	// It also delays them, because the next export of a job that waits for credit may be seconds away.
+	spreadTickCount := len(c.member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)) / idleReportsPerTick
+	t.writer.idleTickCount = -min(spreadTickCount, maxReportDelayTickCount) - rand.IntN(1+spreadTickCount)
 	return progress, nil
 }
 

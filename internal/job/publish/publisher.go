@@ -64,7 +64,8 @@ func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(requ
 		requests:   semaphore.NewWeighted(maxConcurrentRequestCount),
 		lockedKeys: map[string]bool{}, reusedKeys: map[string]bool{}, staleNames: map[string]bool{},
 	}
-	p.reservations, p.links = newRoundCombiner(p.reserveRound), newRoundCombiner(p.linkRound)
+	p.reservations = newRoundCombiner(maxReservationRoundCount, p.reserveRound)
+	p.links = newRoundCombiner(maxLinkRoundCount, p.linkRound)
 	return p
 }
 

@@ -5,8 +5,9 @@ import (
 	"sync"
 )
 
-// maxRoundsInFlight bounds the concurrent rounds of one kind. A later caller waits for a fraction of a commit.
-const maxRoundsInFlight = 3
+// These bound the concurrent rounds. Reservations wait for credit, which fills their rounds.
+// Links do not, and a second round at once would only halve their entries.
+const maxReservationRoundCount, maxLinkRoundCount = 3, 1
 
 // roundCombiner merges concurrent calls. The files of one batch of results are spread over all shards, so a call for
 // each batch would make log entries of a few files.
@@ -26,8 +27,8 @@ type round struct {
 	done chan struct{}
 }
 
-func newRoundCombiner(run func(context.Context, []*Publication) error) *roundCombiner {
-	return &roundCombiner{run: run, slots: make(chan struct{}, maxRoundsInFlight), next: map[uint32]*round{}}
+func newRoundCombiner(maxRoundCount int, run func(context.Context, []*Publication) error) *roundCombiner {
+	return &roundCombiner{run: run, slots: make(chan struct{}, maxRoundCount), next: map[uint32]*round{}}
 }
 
 // joinRound returns the error of a run that includes publications. All callers' contexts must end together.
