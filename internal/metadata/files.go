@@ -23,11 +23,13 @@ var errKeyReserved = rpc.Errorf(rpc.NotReady, "a job is publishing a file under 
 // FileBatch is a request for files of any shards.
 type FileBatch struct {
 	// Header has no files.
-	Header *metadatapb.FileBatch
-	Files  []*metadatapb.StagedFile
+	Header    *metadatapb.FileBatch
+	FileCount int
+	// GetFile is called by one goroutine. Its result may be changed, and is used until the next call.
+	GetFile func(index int) *metadatapb.StagedFile
 }
 
-// ReserveFiles keeps the keys of batch.Files from changing until LinkFiles or ReleaseFiles.
+// ReserveFiles keeps the keys of the files from changing until LinkFiles or ReleaseFiles.
 // It is idempotent.
 // The error of the whole is ErrJobRevision for a fenced epoch, ErrJobRestored, ErrJobClosed or ErrStaleBucket.
 //
@@ -40,10 +42,9 @@ func (c *Client) ReserveFiles(
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: part}}
 	}
 	for clusterMap, isMapFresh := c.member.GetMap(), false; ; isMapFresh = true {
-		for _, file := range batch.Files {
+		rejections, err = c.applyFileBatch(ctx, bucket.Id, batch, func(file *metadatapb.StagedFile) {
 			file.PlacementEpoch = computeCopiesEpoch(clusterMap, bucket.Id, file.Blob.GetCopies())
-		}
-		rejections, err = c.applyFileBatch(ctx, bucket.Id, batch, newMutation)
+		}, newMutation)
 		if isMapFresh || !slices.Contains(rejections, ErrStalePlacement) {
 			return rejections, err
 		}
@@ -75,15 +76,15 @@ func (c *Client) ExportWriters(tickets []*Ticket) (reports []*metadatapb.WriterR
 func (c *Client) LinkFiles(
 	ctx context.Context, bucket *metadatapb.BucketRef, batch *FileBatch,
 ) (rejections []error, err error) {
-	return c.applyFileBatch(ctx, bucket.Id, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
+	return c.applyFileBatch(ctx, bucket.Id, batch, nil, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: part}}
 	})
 }
 
-// ReleaseFiles ends the reservations that batch.Files have, if any. The bucket may have been deleted.
+// ReleaseFiles ends the reservations that the files have, if any. The bucket may have been deleted.
 func (c *Client) ReleaseFiles(ctx context.Context, bucketID uint64, batch *FileBatch) error {
 	bucket := NewUnfencedBucketRef(bucketID)
-	_, err := c.applyFileBatch(ctx, bucketID, batch, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
+	_, err := c.applyFileBatch(ctx, bucketID, batch, nil, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_ReleaseFiles{ReleaseFiles: part}}
 	})
 	return err
@@ -108,27 +109,60 @@ func (c *Client) ListReservingJobs(ctx context.Context) ([]string, error) {
 	return slices.Sorted(maps.Keys(ids)), err
 }
 
-// applyFileBatch sends each shard its files, in as few entries as their bound allows.
+// encodedFile is an element of metadatapb.FileBatch.Files.
+type encodedFile struct {
+	data   []byte
+	writer uint64
+	shard  uint32
+}
+
+// encodeFiles calls prepare, unless it is nil, with each file before it is encoded.
+func (c *Client) encodeFiles(bucketID uint64, batch *FileBatch, prepare func(*metadatapb.StagedFile)) ([]encodedFile, error) {
+	const maxFilesPerBuffer = 64
+	files := make([]encodedFile, batch.FileCount)
+	var buffer []byte
+	for index := range files {
+		file := batch.GetFile(index)
+		if prepare != nil {
+			prepare(file)
+		}
+		size := file.SizeVT()
+		if size > len(buffer) {
+			buffer = make([]byte, size*min(len(files)-index, maxFilesPerBuffer))
+		}
+		if _, err := file.MarshalToSizedBufferVT(buffer[:size]); err != nil {
+			return nil, err
+		}
+		files[index] = encodedFile{buffer[:size], file.Blob.GetId().GetWriter(), c.ComputeShard(bucketID, file.Key)}
+		buffer = buffer[size:]
+	}
+	return files, nil
+}
+
+// applyFileBatch sends each shard its files, in as few entries as their bound allows. prepare is as in encodeFiles.
 func (c *Client) applyFileBatch(
-	ctx context.Context, bucketID uint64, batch *FileBatch,
+	ctx context.Context, bucketID uint64, batch *FileBatch, prepare func(*metadatapb.StagedFile),
 	newMutation func(*metadatapb.FileBatch) *metadatapb.Mutation,
 ) (rejections []error, err error) {
-	getShard := func(file *metadatapb.StagedFile) uint32 { return c.ComputeShard(bucketID, file.Key) }
+	allFiles, err := c.encodeFiles(bucketID, batch, prepare)
+	if err != nil {
+		return nil, err
+	}
 	header, writersByShard := batch.Header, map[uint32][]*metadatapb.WriterReport{}
 	for _, report := range header.Writers {
 		writersByShard[report.Shard] = append(writersByShard[report.Shard], report)
 	}
-	applyPart := func(ctx context.Context, shardID uint32, files []*metadatapb.StagedFile) ([]error, error) {
-		encoded, err := metadatapb.EncodeFiles(files)
-		if err != nil {
-			return nil, err
-		}
-		mutation := newMutation(&metadatapb.FileBatch{
-			JobId: header.JobId, Phase: header.Phase, Epoch: header.Epoch, Files: encoded,
+	applyPart := func(ctx context.Context, shardID uint32, files []encodedFile) ([]error, error) {
+		part := &metadatapb.FileBatch{
+			JobId: header.JobId, Phase: header.Phase, Epoch: header.Epoch, Files: make([][]byte, len(files)),
 			StagingBucketId: header.StagingBucketId, StagingPrefix: header.StagingPrefix,
 			WaitsForHolds: header.WaitsForHolds, MinCopyCount: header.MinCopyCount,
 			DeletesStagedObjects: header.DeletesStagedObjects, Writers: selectWriters(writersByShard[shardID], files),
-		})
+		}
+		for index, file := range files {
+			part.Files[index] = file.data
+		}
+		mutation := newMutation(part)
 		// The reservation pays for the link too, because writes and snapshots wait for that.
 		if mutation.GetReserveFiles() != nil {
 			ctx = credit.WithWork(ctx, credit.Work{Class: credit.Job, Cost: uint32(len(files))})
@@ -138,17 +172,18 @@ func (c *Client) applyFileBatch(
 		copy(rejections, convertResultCodes(outcome.GetResultCodes()))
 		return rejections, err
 	}
-	return lookUpByShard(ctx, c, batch.Files, getShard, applyPart, shard.MaxBatchFileCount)
+	getShard := func(file encodedFile) uint32 { return file.shard }
+	return lookUpByShard(ctx, c, allFiles, getShard, applyPart, shard.MaxBatchFileCount)
 }
 
 // selectWriters returns the reports of the writers of the files' blobs.
-func selectWriters(reports []*metadatapb.WriterReport, files []*metadatapb.StagedFile) []*metadatapb.WriterReport {
+func selectWriters(reports []*metadatapb.WriterReport, files []encodedFile) []*metadatapb.WriterReport {
 	if len(reports) == 0 {
 		return nil
 	}
 	isWriter := make(map[uint64]bool, len(files))
 	for _, file := range files {
-		isWriter[file.Blob.GetId().GetWriter()] = true
+		isWriter[file.writer] = true
 	}
 	return slices.DeleteFunc(slices.Clone(reports), func(report *metadatapb.WriterReport) bool { return !isWriter[report.Writer] })
 }

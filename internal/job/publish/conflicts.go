@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -34,16 +32,11 @@ func (p *Publisher) isReusedKey(key string) bool {
 	return p.reusedKeys[key]
 }
 
-// assumeFreeTarget reports whether file needs no lookup unless its reservation fails, and then sets its condition
-// and attributes. A retry and a job with --reuse expect to meet earlier files.
+// assumeFreeTarget reports whether file needs no lookup unless its reservation fails.
+// A retry and a job with --reuse expect to meet earlier files.
 func (p *Publisher) assumeFreeTarget(file *targetFile) bool {
 	expectsFiles := !p.plan.Overwrites && (p.pinOwnerID != "" || p.plan.ReusedJobId != "")
-	if expectsFiles || !file.publication.hasLockedKeys {
-		return false
-	}
-	file.condition = &metadatapb.Condition{MustNotExist: !p.plan.Overwrites}
-	file.attributes = &metadatapb.Attributes{Provenance: file.publication.provenance}
-	return file.isStaged() && !p.isReusedKey(file.Key)
+	return !expectsFiles && file.publication.hasLockedKeys && file.isStaged() && !p.isReusedKey(file.Key)
 }
 
 // checkTarget returns a conflictError unless file may take its key. It sets the file's condition and attributes.
@@ -52,7 +45,7 @@ func (p *Publisher) checkTarget(ctx context.Context, file *targetFile) error {
 	if err != nil {
 		return err
 	}
-	file.attributes = &metadatapb.Attributes{Provenance: file.publication.provenance}
+	file.attributes = &metadatapb.Attributes{Provenance: file.publication.newProvenance()}
 	switch {
 	case p.isOwnObject(stored) || p.isReusedKey(file.Key):
 		err = newConflictError(file, "is an output of another task of this job")
@@ -71,7 +64,7 @@ func (p *Publisher) checkTarget(ctx context.Context, file *targetFile) error {
 // checkReplacement applies without --overwrite. A retry may replace what the same task published in a failed or
 // cancelled job over the same snapshot. With --reuse, a task may repeat the bytes that it published in any job.
 func (p *Publisher) checkReplacement(ctx context.Context, file *targetFile, stored *metadatapb.Object) error {
-	origin, own := stored.GetAttributes().GetProvenance(), file.publication.provenance
+	origin, own := stored.GetAttributes().GetProvenance(), file.attributes.Provenance
 	if origin != nil && origin.Phase == own.Phase && origin.InputUrl == own.InputUrl {
 		isPredecessorFile, err := p.isPredecessorFile(ctx, origin)
 		if err != nil {
@@ -81,8 +74,7 @@ func (p *Publisher) checkReplacement(ctx context.Context, file *targetFile, stor
 		isRepeated := p.plan.ReusedJobId != "" && origin.SubmitterId == own.SubmitterId && hasSameBytes
 		if isPredecessorFile || isRepeated {
 			file.condition = &metadatapb.Condition{SourceBlobId: stored.Blob.Id, KeepsTags: hasSameBytes}
-			file.attributes.Provenance = proto.CloneOf(own)
-			file.attributes.Provenance.IsShared = !isPredecessorFile
+			own.IsShared = !isPredecessorFile
 			return nil
 		}
 	}

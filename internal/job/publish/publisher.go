@@ -22,6 +22,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // maxConcurrentRequestCount bounds the requests in flight for single files of a job.
@@ -73,7 +74,7 @@ func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(requ
 func (p *Publisher) GetPublicationSum() uint64 { return p.publicationSum.Load() }
 
 // Publication is the files of one result. It is reserved, and then linked, released or discarded.
-// The methods of Publisher take publications of one stage.
+// The methods of Publisher take publications of one stage. A job has up to 50,000 at once, so they stay small.
 type Publication struct {
 	// Reserve sets at most one of these three. Failure must be committed in place of the result.
 	Failure *jobpb.Failure
@@ -82,15 +83,19 @@ type Publication struct {
 	// IsLost means that a staged file is gone, so the task must run again.
 	IsLost bool
 
-	stage  uint32
+	plan   *jobpb.Plan
 	rowKey []byte
-	// taskName identifies the task within its stage, in any job.
-	taskName      string
+	stage  uint32
+	// These four are as in the jobpb.Result.
 	formatVersion uint32
-	provenance    *metadatapb.Provenance
-	files         []*targetFile
-	// writers are those of the files that are unlinked.
-	writers       []*metadatapb.WriterReport
+	row           *jobpb.Row
+	group         *string
+	inputVersion  string
+
+	files []*targetFile
+	// writers are the encoded reports that node has sent for the files that are unlinked.
+	writers       [][]byte
+	node          rpc.NodeID
 	hasLockedKeys bool
 	// mayHaveReservations is set from the first request for them until their release.
 	mayHaveReservations bool
@@ -102,15 +107,13 @@ type targetFile struct {
 	*jobpb.OutputFile
 	FileLocation
 	publication *Publication
-	// unlinked is nil if the file's node has staged it.
-	unlinked *metadatapb.StagedFile
-	// condition and attributes are set by checkTarget or assumeFreeTarget.
+	// unlinked is an element of UnlinkedFiles.Files, or nil if the file's node has staged it.
+	unlinked []byte
+	// checkTarget sets condition and attributes. They are nil after assumeFreeTarget.
 	condition  *metadatapb.Condition
 	attributes *metadatapb.Attributes
 	// siblings is set by reserveKeys.
 	siblings *metadatapb.Siblings
-	// request is the file's part of the last result of newFileBatch.
-	request metadatapb.StagedFile
 }
 
 // isStaged is false for a file that was reused in place.
@@ -121,30 +124,20 @@ func (p *Publication) IsReserved() bool {
 	return p.Failure == nil && p.WaitingReason == "" && !p.IsLost
 }
 
-// NewPublication returns nil if the result, given by its body, has no files that become visible.
+// NewPublication returns nil if the result, given by its body, has no files that become visible. It aliases its arguments.
 func (p *Publisher) NewPublication(stage uint32, rowKey, body []byte) (*Publication, error) {
-	result, err := jobresult.DecodeResult(&metadatapb.TaskResult{JobId: p.plan.Id, Body: body})
+	var result jobpb.Result
+	err := jobresult.DecodeBodyInto(&result, p.plan.Id, body)
 	if err != nil || len(result.Files) == 0 || KeepsFilesHidden(p.plan, stage) {
 		return nil, err
 	}
-	return newPublication(p.plan, stage, rowKey, result), nil
+	return newPublication(p.plan, stage, rowKey, &result), nil
 }
 
 func newPublication(plan *jobpb.Plan, stage uint32, rowKey []byte, result *jobpb.Result) *Publication {
-	publication := &Publication{stage: stage, rowKey: rowKey, formatVersion: result.FormatVersion}
-	publication.provenance = &metadatapb.Provenance{
-		JobId: plan.Id, Phase: jobplan.GetLastPhase(plan, stage), SubmitterId: plan.OwnerId,
-		InputVersion: result.InputVersion,
-	}
-	switch {
-	case stage == 0:
-		publication.provenance.InputUrl = jobplan.DescribeInput(rowKey, result.Row)
-		publication.taskName = publication.provenance.InputUrl
-	case jobplan.HasGroups(plan, stage):
-		publication.provenance.Group = result.GetGroup()
-		publication.taskName = publication.provenance.Group
-	default:
-		publication.taskName = string(rowKey)
+	publication := &Publication{
+		plan: plan, stage: stage, rowKey: rowKey, formatVersion: result.FormatVersion,
+		row: result.Row, group: result.Group, inputVersion: result.InputVersion,
 	}
 	for _, file := range result.Files {
 		location := GetFileLocation(plan, stage, rowKey, file)
@@ -152,6 +145,36 @@ func newPublication(plan *jobpb.Plan, stage uint32, rowKey []byte, result *jobpb
 		publication.files = append(publication.files, target)
 	}
 	return publication
+}
+
+// getTaskName identifies the task within its stage, in any job.
+func (p *Publication) getTaskName() string {
+	switch {
+	case p.stage == 0:
+		return jobplan.DescribeInput(p.rowKey, p.row)
+	case !jobplan.HasGroups(p.plan, p.stage):
+		return string(p.rowKey)
+	case p.group == nil:
+		return ""
+	}
+	return *p.group
+}
+
+// fillProvenance replaces origin by that of the files, and returns it.
+func (p *Publication) fillProvenance(origin *metadatapb.Provenance) *metadatapb.Provenance {
+	*origin = metadatapb.Provenance{
+		JobId: p.plan.Id, Phase: jobplan.GetLastPhase(p.plan, p.stage), SubmitterId: p.plan.OwnerId, InputVersion: p.inputVersion,
+	}
+	if p.stage == 0 {
+		origin.InputUrl = p.getTaskName()
+	} else if jobplan.HasGroups(p.plan, p.stage) {
+		origin.Group = p.getTaskName()
+	}
+	return origin
+}
+
+func (p *Publication) newProvenance() *metadatapb.Provenance {
+	return p.fillProvenance(new(metadatapb.Provenance))
 }
 
 func listFiles(publications []*Publication) []*targetFile {
@@ -187,15 +210,21 @@ func (p *Publisher) visitFiles(ctx context.Context, files []*targetFile, visit f
 }
 
 // newFileBatch returns the request for files, which are staged and at least one, and the latest known state of their bucket.
-func (p *Publisher) newFileBatch(files []*targetFile) (*metadata.FileBatch, *clusterpb.Bucket) {
+// Unless it is nil, addFields completes each file's key and ID. What it adds must stay valid until its next call.
+func (p *Publisher) newFileBatch(
+	files []*targetFile, addFields func(*targetFile, *metadatapb.StagedFile),
+) (*metadata.FileBatch, *clusterpb.Bucket) {
 	stage, bucket := files[0].publication.stage, files[0].Bucket
 	staging := getStagedLocation(p.plan, stage, &jobpb.OutputFile{})
-	batch := &metadata.FileBatch{Files: make([]*metadatapb.StagedFile, len(files)), Header: &metadatapb.FileBatch{
+	batch := &metadata.FileBatch{Header: &metadatapb.FileBatch{
 		JobId: p.plan.Id, Phase: stage, Epoch: p.epoch, StagingBucketId: staging.Bucket.Id, StagingPrefix: staging.Key,
 	}}
-	for index, file := range files {
-		file.request = metadatapb.StagedFile{Key: file.Key, Id: file.StagedId}
-		batch.Files[index] = &file.request
+	var staged metadatapb.StagedFile
+	batch.FileCount, batch.GetFile = len(files), func(index int) *metadatapb.StagedFile {
+		if staged = (metadatapb.StagedFile{Key: files[index].Key, Id: files[index].StagedId}); addFields != nil {
+			addFields(files[index], &staged)
+		}
+		return &staged
 	}
 	if current := p.objects.Member.GetMap().GetBucketByID(bucket.Id); current.GetGeneration() > bucket.Generation {
 		bucket = current
@@ -249,7 +278,7 @@ func (p *Publisher) linkFiles(ctx context.Context, files []*targetFile) error {
 	if len(files) == 0 {
 		return nil
 	}
-	batch, bucket := p.newFileBatch(files)
+	batch, bucket := p.newFileBatch(files, nil)
 	rejections, err := p.sendFileBatch(ctx, bucket, batch, p.objects.Metadata.LinkFiles)
 	if shuffle.IsBucketDeleted(err) {
 		return nil // A bucket with a reservation is not empty, so a predecessor has linked all files.
@@ -280,10 +309,11 @@ func (p *Publisher) releaseFiles(ctx context.Context, files []*targetFile, delet
 	if len(files) == 0 {
 		return nil
 	}
-	batch, bucket := p.newFileBatch(files)
-	if batch.Header.DeletesStagedObjects = deletesStagedObjects; deletesStagedObjects {
-		addBlobs(batch, files)
+	batch, bucket := p.newFileBatch(files, nil)
+	if deletesStagedObjects {
+		batch, bucket = p.newFileBatchWithBlobs(files, nil)
 	}
+	batch.Header.DeletesStagedObjects = deletesStagedObjects
 	return p.retry(func() error { return p.objects.Metadata.ReleaseFiles(ctx, bucket.Id, batch) })
 }
 

@@ -51,7 +51,7 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error
 		}
 		err := p.visitResults(ctx, run.plan, stage, func(publications []*Publication, _ bool) error {
 			replaced := slices.DeleteFunc(listFiles(publications), func(file *targetFile) bool {
-				return !current.hasSucceeded[file.publication.taskName] || current.hasName[file.Name]
+				return !current.hasSucceeded[file.publication.getTaskName()] || current.hasName[file.Name]
 			})
 			return p.visitFiles(ctx, replaced, func(file *targetFile) error {
 				stored, err := findObject(ctx, p.objects, file.FileLocation)
@@ -110,7 +110,7 @@ func (p *Publisher) listCurrentFiles(ctx context.Context, lastStage uint32) (_ *
 		err = p.visitResults(ctx, p.plan, stage, func(publications []*Publication, hasFailure bool) error {
 			current.hasFailure = current.hasFailure || hasFailure
 			for _, publication := range publications {
-				current.hasSucceeded[publication.taskName] = true
+				current.hasSucceeded[publication.getTaskName()] = true
 				for _, file := range publication.files {
 					current.hasName[file.Name] = true
 				}
@@ -144,7 +144,7 @@ func (p *Publisher) visitResults(
 
 // isPublishedAs reports whether stored is this file of a committed result, and not a later object with its key.
 func (f *targetFile) isPublishedAs(stored *metadatapb.Object) bool {
-	origin, own := stored.GetAttributes().GetProvenance(), f.publication.provenance
+	origin, own := stored.GetAttributes().GetProvenance(), f.publication.newProvenance()
 	if f.publication.stage == 0 {
 		// A file that was reused in place has the provenance of a still earlier job.
 		return origin.GetInputUrl() == own.InputUrl && holdsFile(stored, f.OutputFile)

@@ -13,6 +13,7 @@ import (
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 )
 
@@ -127,16 +128,19 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 	}
 	for _, publication := range publications {
 		publication.describeSiblings()
+		publication.mayHaveReservations = true
 	}
-	batch, bucket := p.newFileBatch(files)
-	addBlobs(batch, files)
 	// All files of a task have one time, so no index is older than its data.
 	modifiedUnixMs := time.Now().UnixMilli()
-	for index, file := range files {
-		staged := batch.Files[index]
-		staged.Condition, staged.Attributes, staged.ModifiedUnixMs = file.condition, file.attributes, modifiedUnixMs
-		staged.Siblings, file.publication.mayHaveReservations = file.siblings, true
-	}
+	freeCondition := &metadatapb.Condition{MustNotExist: !p.plan.Overwrites}
+	freeAttributes := &metadatapb.Attributes{Provenance: &metadatapb.Provenance{}}
+	batch, bucket := p.newFileBatchWithBlobs(files, func(file *targetFile, staged *metadatapb.StagedFile) {
+		staged.ModifiedUnixMs, staged.Siblings = modifiedUnixMs, file.siblings
+		if staged.Condition, staged.Attributes = file.condition, file.attributes; file.attributes == nil {
+			staged.Condition, staged.Attributes = freeCondition, freeAttributes
+			file.publication.fillProvenance(freeAttributes.Provenance)
+		}
+	})
 	// The bucket may have asked for more copies since a file was staged, and its audit does not cover staged files.
 	clusterMap := p.objects.Member.GetMap()
 	batch.Header.MinCopyCount = uint32(clusterMap.CountCopiesPerSite(bucket.Id) * len(clusterMap.GetDataSites()))

@@ -25,7 +25,7 @@ func (p *Publication) describeSiblings() {
 	}
 	windowSize := min(len(p.files), maxSiblingCount+1)
 	if windowSize < len(p.files) {
-		taskHash = checksum.Compute(fmt.Append(nil, p.provenance.Phase, p.taskName))
+		taskHash = checksum.Compute(fmt.Append(nil, jobplan.GetLastPhase(p.plan, p.stage), p.getTaskName()))
 	}
 	for index, file := range p.files {
 		start := min(max(0, index-maxSiblingCount/2), len(p.files)-windowSize)

@@ -5,10 +5,12 @@ package publish
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"sync"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -56,7 +58,12 @@ func (u *UnlinkedFiles) Encode(objects *object.Service) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (&metadatapb.UnlinkedFiles{Files: u.files, Writers: reports}).MarshalVT()
+	files, filesErr := metadatapb.EncodeMessages(u.files)
+	writers, writersErr := metadatapb.EncodeMessages(reports)
+	if err := errors.Join(filesErr, writersErr); err != nil {
+		return nil, err
+	}
+	return (&metadatapb.UnlinkedFiles{Files: files, Writers: writers}).MarshalVT()
 }
 
 // Close ends the tickets. The copies of a file that has not been reserved become orphans.
@@ -76,48 +83,70 @@ func (u *UnlinkedFiles) Discard() {
 }
 
 // AddUnlinkedFiles takes Outcome.UnlinkedFiles, and the node that sent it. A shard accepts only that node's own writers.
-func (p *Publication) AddUnlinkedFiles(encoded []byte, node rpc.NodeID) error {
-	if len(encoded) == 0 {
-		return nil
-	}
+func (p *Publication) AddUnlinkedFiles(decoder *metadatapb.FileDecoder, encoded []byte, node rpc.NodeID) error {
 	var unlinked metadatapb.UnlinkedFiles
-	if err := unlinked.UnmarshalVTUnsafe(encoded); err != nil {
+	err := unlinked.UnmarshalVTUnsafe(encoded)
+	byID := make(map[string][]byte, len(unlinked.Files))
+	for index := 0; err == nil && index < len(unlinked.Files); index++ {
+		var file *metadatapb.StagedFile
+		file, err = decoder.DecodeFile(unlinked.Files[index])
+		byID[file.Id] = unlinked.Files[index]
+	}
+	if err != nil {
 		return fmt.Errorf("decode the unlinked files of an outcome: %w", err)
 	}
-	p.writers = unlinked.Writers
-	for _, report := range p.writers {
-		report.Node = uint32(node)
-	}
-	byID := make(map[string]*metadatapb.StagedFile, len(unlinked.Files))
-	for _, file := range unlinked.Files {
-		byID[file.Id] = file
-	}
+	p.writers, p.node = unlinked.Writers, node
 	for _, file := range p.files {
 		file.unlinked = byID[file.StagedId]
 	}
 	return nil
 }
 
-// addBlobs gives batch, which lists files, what a shard needs to decide their tickets.
-func addBlobs(batch *metadata.FileBatch, files []*targetFile) {
+// newFileBatchWithBlobs is newFileBatch with what a shard needs to decide the files' tickets.
+func (p *Publisher) newFileBatchWithBlobs(
+	files []*targetFile, addFields func(*targetFile, *metadatapb.StagedFile),
+) (*metadata.FileBatch, *clusterpb.Bucket) {
+	var decoder metadatapb.FileDecoder
+	batch, bucket := p.newFileBatch(files, func(file *targetFile, staged *metadatapb.StagedFile) {
+		unlinked, _ := decoder.DecodeFile(file.unlinked) // AddUnlinkedFiles has decoded it.
+		if staged.Blob, staged.Md5 = unlinked.Blob, unlinked.Md5; addFields != nil {
+			addFields(file, staged)
+		}
+	})
+	batch.Header.Writers = listLatestReports(files)
+	return batch, bucket
+}
+
+// listLatestReports returns one report for each writer of the files. It leaves out a malformed one, whose files then count as lost.
+func listLatestReports(files []*targetFile) []*metadatapb.WriterReport {
 	type writerKey struct {
-		writer      uint64
-		node, shard uint32
+		writer uint64
+		node   rpc.NodeID
+		shard  uint32
 	}
-	latest := map[writerKey]*metadatapb.WriterReport{}
+	type encodedReport struct {
+		revision uint64
+		data     []byte
+	}
+	latest := map[writerKey]encodedReport{}
+	var decoder metadatapb.ReportDecoder
 	for index, file := range files {
-		batch.Files[index].Blob, batch.Files[index].Md5 = file.unlinked.GetBlob(), file.unlinked.GetMd5()
 		if index > 0 && file.publication == files[index-1].publication {
 			continue
 		}
-		for _, report := range file.publication.writers {
-			key := writerKey{report.Writer, report.Node, report.Shard}
-			if latest[key].GetProgress().GetRevision() < report.Progress.GetRevision() {
-				latest[key] = report
+		for _, encoded := range file.publication.writers {
+			report, err := decoder.DecodeWithoutSequences(encoded)
+			key := writerKey{report.Writer, file.publication.node, report.Shard}
+			if err == nil && latest[key].revision < report.Progress.GetRevision() {
+				latest[key] = encodedReport{report.Progress.Revision, encoded}
 			}
 		}
 	}
-	for _, report := range latest {
-		batch.Header.Writers = append(batch.Header.Writers, report)
+	reports := make([]*metadatapb.WriterReport, 0, len(latest))
+	for key, encoded := range latest {
+		if report := new(metadatapb.WriterReport); report.UnmarshalVTUnsafe(encoded.data) == nil {
+			report.Node, reports = uint32(key.node), append(reports, report)
+		}
 	}
+	return reports
 }

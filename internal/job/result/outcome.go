@@ -89,16 +89,29 @@ func nameOutput(plan *jobpb.Plan, task *jobpb.Task, result *metadatapb.NewResult
 // DecodeResult decodes the body of row.
 func DecodeResult(row *metadatapb.TaskResult) (*jobpb.Result, error) {
 	result := &jobpb.Result{}
-	if err := result.UnmarshalVT(row.Body); err != nil {
-		return nil, rpc.Errorf(rpc.Corrupt, "decode result of job %s: %w", row.JobId, err)
-	}
-	if err := format.CheckVersion("a job's result", result.FormatVersion); err != nil {
-		return nil, fmt.Errorf("job %s: %w", row.JobId, err)
+	if err := checkDecodedResult(row.JobId, result, result.UnmarshalVT(row.Body)); err != nil {
+		return nil, err
 	}
 	if len(row.Partitions) > 0 {
 		result.PartitionSizes, result.PartitionChecksums = metadatapb.DecodePartitions(row.Partitions)
 	}
 	return result, nil
+}
+
+// DecodeBodyInto replaces result by the body of one of the job's results, which it then aliases.
+func DecodeBodyInto(result *jobpb.Result, jobID string, body []byte) error {
+	*result = jobpb.Result{}
+	return checkDecodedResult(jobID, result, result.UnmarshalVTUnsafe(body))
+}
+
+func checkDecodedResult(jobID string, result *jobpb.Result, decodeErr error) error {
+	if decodeErr != nil {
+		return rpc.Errorf(rpc.Corrupt, "decode result of job %s: %w", jobID, decodeErr)
+	}
+	if err := format.CheckVersion("a job's result", result.FormatVersion); err != nil {
+		return fmt.Errorf("job %s: %w", jobID, err)
+	}
+	return nil
 }
 
 // NewCommittedOutcome returns the outcome that describes a committed row.

@@ -20,10 +20,16 @@ const reservationRetryDelay = 100 * time.Millisecond
 // so a task counts as finished only when its files are visible. A result whose files conflict becomes a failure.
 func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults func(*commitBatch) error) (err error) {
 	var publications []*publish.Publication
-	var decoder metadatapb.ResultDecoder
+	var decoder *outcomeDecoder
 	for index := range batch.commits {
 		c := &batch.commits[index]
-		if c.publication, err = r.newPublication(stage, c, &decoder); err != nil {
+		if c.publication = nil; !c.outcome.GetHasFiles() {
+			continue
+		}
+		if decoder == nil {
+			decoder, publications = new(outcomeDecoder), make([]*publish.Publication, 0, len(batch.commits))
+		}
+		if c.publication, err = r.newPublication(stage, c, decoder); err != nil {
 			return err
 		}
 		if c.publication != nil {
@@ -49,17 +55,20 @@ func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults
 	return wait.Sleep(r.ctx, retry.AddJitter(reservationRetryDelay))
 }
 
-func (r *runner) newPublication(stage uint32, c *commit, decoder *metadatapb.ResultDecoder) (*publish.Publication, error) {
-	if !c.outcome.GetHasFiles() {
-		return nil, nil
-	}
+// outcomeDecoder is reused for the outcomes with files of one batch.
+type outcomeDecoder struct {
+	metadatapb.ResultDecoder
+	metadatapb.FileDecoder
+}
+
+func (r *runner) newPublication(stage uint32, c *commit, decoder *outcomeDecoder) (*publish.Publication, error) {
 	result, err := decoder.DecodeResult(c.outcome.Result)
 	if err != nil {
 		return nil, err
 	}
 	publication, err := r.publisher.NewPublication(stage, result.Task, result.Body)
 	if publication != nil && c.keeper != nil {
-		err = publication.AddUnlinkedFiles(c.outcome.UnlinkedFiles, c.keeper.id)
+		err = publication.AddUnlinkedFiles(&decoder.FileDecoder, c.outcome.UnlinkedFiles, c.keeper.id)
 	}
 	return publication, err
 }

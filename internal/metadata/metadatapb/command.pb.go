@@ -2430,9 +2430,10 @@ func (x *WriterReport) GetShard() uint32 {
 // UnlinkedFiles are the files of a task that have copies and open tickets, but no staged object yet.
 type UnlinkedFiles struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each has only id, blob and md5.
-	Files         []*StagedFile   `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	Writers       []*WriterReport `protobuf:"bytes,2,rep,name=writers,proto3" json:"writers,omitempty"`
+	// Encoded StagedFile messages, of which only id, blob and md5 count.
+	Files [][]byte `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// Encoded WriterReport messages.
+	Writers       [][]byte `protobuf:"bytes,2,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2467,14 +2468,14 @@ func (*UnlinkedFiles) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_metadatapb_command_proto_rawDescGZIP(), []int{20}
 }
 
-func (x *UnlinkedFiles) GetFiles() []*StagedFile {
+func (x *UnlinkedFiles) GetFiles() [][]byte {
 	if x != nil {
 		return x.Files
 	}
 	return nil
 }
 
-func (x *UnlinkedFiles) GetWriters() []*WriterReport {
+func (x *UnlinkedFiles) GetWriters() [][]byte {
 	if x != nil {
 		return x.Writers
 	}
@@ -4013,10 +4014,10 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x125\n" +
 	"\bprogress\x18\x03 \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x14\n" +
-	"\x05shard\x18\x04 \x01(\rR\x05shard\"{\n" +
-	"\rUnlinkedFiles\x121\n" +
-	"\x05files\x18\x01 \x03(\v2\x1b.mobula.metadata.StagedFileR\x05files\x127\n" +
-	"\awriters\x18\x02 \x03(\v2\x1d.mobula.metadata.WriterReportR\awriters\"\xe8\x02\n" +
+	"\x05shard\x18\x04 \x01(\rR\x05shard\"?\n" +
+	"\rUnlinkedFiles\x12\x14\n" +
+	"\x05files\x18\x01 \x03(\fR\x05files\x12\x18\n" +
+	"\awriters\x18\x02 \x03(\fR\awriters\"\xe8\x02\n" +
 	"\n" +
 	"StagedFile\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x0e\n" +
@@ -4302,40 +4303,38 @@ var file_internal_metadata_metadatapb_command_proto_depIdxs = []int32{
 	9,  // 48: mobula.metadata.NewResult.progress:type_name -> mobula.metadata.Progress
 	21, // 49: mobula.metadata.FileBatch.writers:type_name -> mobula.metadata.WriterReport
 	9,  // 50: mobula.metadata.WriterReport.progress:type_name -> mobula.metadata.Progress
-	23, // 51: mobula.metadata.UnlinkedFiles.files:type_name -> mobula.metadata.StagedFile
-	21, // 52: mobula.metadata.UnlinkedFiles.writers:type_name -> mobula.metadata.WriterReport
-	48, // 53: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
-	55, // 54: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
-	56, // 55: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
-	53, // 56: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
-	57, // 57: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
-	43, // 58: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
-	27, // 59: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
-	58, // 60: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
-	54, // 61: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
-	29, // 62: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
-	47, // 63: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
-	48, // 64: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
-	59, // 65: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
-	32, // 66: mobula.metadata.AddPinKeys.blocks:type_name -> mobula.metadata.KeyBlock
-	43, // 67: mobula.metadata.KeyBlock.bucket:type_name -> mobula.metadata.BucketRef
-	60, // 68: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
-	59, // 69: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
-	61, // 70: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	53, // 71: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
-	42, // 72: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
-	42, // 73: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
-	1,  // 74: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
-	47, // 75: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
-	37, // 76: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
-	1,  // 77: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
-	38, // 78: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
-	2,  // 79: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
-	80, // [80:80] is the sub-list for method output_type
-	80, // [80:80] is the sub-list for method input_type
-	80, // [80:80] is the sub-list for extension type_name
-	80, // [80:80] is the sub-list for extension extendee
-	0,  // [0:80] is the sub-list for field type_name
+	48, // 51: mobula.metadata.StagedFile.condition:type_name -> mobula.metadata.Condition
+	55, // 52: mobula.metadata.StagedFile.attributes:type_name -> mobula.metadata.Attributes
+	56, // 53: mobula.metadata.StagedFile.siblings:type_name -> mobula.metadata.Siblings
+	53, // 54: mobula.metadata.StagedFile.blob:type_name -> mobula.blob.Blob
+	57, // 55: mobula.metadata.SetTags.tags:type_name -> mobula.metadata.Pair
+	43, // 56: mobula.metadata.FenceBucket.bucket:type_name -> mobula.metadata.BucketRef
+	27, // 57: mobula.metadata.PutPart.upload:type_name -> mobula.metadata.UploadName
+	58, // 58: mobula.metadata.PutPart.part:type_name -> mobula.metadata.Part
+	54, // 59: mobula.metadata.PartVersion.blob_id:type_name -> mobula.blob.WriteID
+	29, // 60: mobula.metadata.CompleteUpload.parts:type_name -> mobula.metadata.PartVersion
+	47, // 61: mobula.metadata.CompleteUpload.object:type_name -> mobula.metadata.Object
+	48, // 62: mobula.metadata.CompleteUpload.condition:type_name -> mobula.metadata.Condition
+	59, // 63: mobula.metadata.AddPinKeys.keys:type_name -> mobula.metadata.NamedKey
+	32, // 64: mobula.metadata.AddPinKeys.blocks:type_name -> mobula.metadata.KeyBlock
+	43, // 65: mobula.metadata.KeyBlock.bucket:type_name -> mobula.metadata.BucketRef
+	60, // 66: mobula.metadata.BeginHold.selectors:type_name -> mobula.metadata.Selector
+	59, // 67: mobula.metadata.BeginHold.keys:type_name -> mobula.metadata.NamedKey
+	61, // 68: mobula.metadata.BeginHold.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	53, // 69: mobula.metadata.ChangeCopy.blob:type_name -> mobula.blob.Blob
+	42, // 70: mobula.metadata.ChangeCopy.remove:type_name -> mobula.blob.Copy
+	42, // 71: mobula.metadata.CopyList.copies:type_name -> mobula.blob.Copy
+	1,  // 72: mobula.metadata.Outcome.code:type_name -> mobula.metadata.Code
+	47, // 73: mobula.metadata.Outcome.object:type_name -> mobula.metadata.Object
+	37, // 74: mobula.metadata.Outcome.counts:type_name -> mobula.metadata.PhaseCount
+	1,  // 75: mobula.metadata.Outcome.result_codes:type_name -> mobula.metadata.Code
+	38, // 76: mobula.metadata.Reply.outcomes:type_name -> mobula.metadata.Outcome
+	2,  // 77: mobula.metadata.ProposeRequest.command:type_name -> mobula.metadata.Command
+	78, // [78:78] is the sub-list for method output_type
+	78, // [78:78] is the sub-list for method input_type
+	78, // [78:78] is the sub-list for extension type_name
+	78, // [78:78] is the sub-list for extension extendee
+	0,  // [0:78] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_command_proto_init() }

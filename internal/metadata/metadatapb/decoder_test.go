@@ -21,7 +21,7 @@ func TestReusedFileDecoderKeepsNothingOfThePreviousFile(t *testing.T) {
 		usual, {Key: "link", Id: "id"}, usual, {Condition: &Condition{}, Attributes: &Attributes{}, Blob: &blobpb.Blob{}}, {},
 		{Attributes: &Attributes{Tags: []*Pair{{Name: "tag"}}, Provenance: &Provenance{}}, Siblings: &Siblings{AttemptHash: 1}}, usual,
 	}
-	encoded, err := EncodeFiles(files)
+	encoded, err := EncodeMessages(files)
 	require.NoError(t, err)
 	var decoder FileDecoder
 	for index, expected := range files {
@@ -33,6 +33,23 @@ func TestReusedFileDecoderKeepsNothingOfThePreviousFile(t *testing.T) {
 	for size := range encoded[0] {
 		_, err := decoder.DecodeFile(encoded[0][:size])
 		require.Equal(t, new(StagedFile).UnmarshalVT(encoded[0][:size]) == nil, err == nil, "the first %d bytes", size)
+	}
+}
+
+func TestReportIsDecodedWithoutItsSequences(t *testing.T) {
+	var decoder ReportDecoder
+	for _, expected := range []*WriterReport{
+		{Writer: 1, Node: 2, Shard: 3, Progress: &Progress{Revision: 4, Mark: 5, OpenDistances: []uint64{1, 300}, Registered: true}},
+		{Writer: 6},
+	} {
+		encoded, err := expected.MarshalVT()
+		require.NoError(t, err)
+		actual, err := decoder.DecodeWithoutSequences(encoded)
+		require.NoError(t, err)
+		if expected.Progress != nil {
+			expected.Progress.OpenDistances = nil
+		}
+		require.True(t, proto.Equal(expected, actual), "expected %v, got %v", expected, actual)
 	}
 }
 

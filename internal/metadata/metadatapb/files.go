@@ -1,7 +1,6 @@
 package metadatapb
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 
@@ -71,20 +70,29 @@ func (d *FileDecoder) decodeAttributes(encoded []byte) error {
 	})
 }
 
-// EncodeFiles returns FileBatch.Files.
-func EncodeFiles(files []*StagedFile) (encoded [][]byte, _ error) {
-	totalSize := 0
-	for _, file := range files {
-		totalSize += file.SizeVT()
-	}
-	buffer := make([]byte, totalSize)
-	encoded = make([][]byte, len(files))
-	for index, file := range slices.Backward(files) {
-		size, err := file.MarshalToSizedBufferVT(buffer)
-		if err != nil {
+// ReportDecoder decodes a WriterReport without an allocation.
+type ReportDecoder struct {
+	report   WriterReport
+	progress Progress
+}
+
+// DecodeWithoutSequences skips Progress.OpenDistances. Its result is valid until the next call.
+func (d *ReportDecoder) DecodeWithoutSequences(encoded []byte) (*WriterReport, error) {
+	const reportProgressField, progressDistancesField = 3, 3
+	d.report = WriterReport{}
+	return &d.report, decodeFields(encoded, &d.report, 1<<reportProgressField, func(_ protowire.Number, value []byte) error {
+		d.progress, d.report.Progress = Progress{}, &d.progress
+		return decodeFields(value, &d.progress, 1<<progressDistancesField, func(protowire.Number, []byte) error { return nil })
+	})
+}
+
+// EncodeMessages returns the value of a repeated field of encoded messages.
+func EncodeMessages[Message interface{ MarshalVT() ([]byte, error) }](messages []Message) (encoded [][]byte, err error) {
+	encoded = make([][]byte, len(messages))
+	for index, message := range messages {
+		if encoded[index], err = message.MarshalVT(); err != nil {
 			return nil, err
 		}
-		buffer, encoded[index] = buffer[:len(buffer)-size], buffer[len(buffer)-size:]
 	}
 	return encoded, nil
 }

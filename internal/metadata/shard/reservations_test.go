@@ -45,7 +45,7 @@ type testFileBatch struct {
 }
 
 func (b *testFileBatch) encodeFiles() *metadatapb.FileBatch {
-	b.FileBatch.Files, _ = metadatapb.EncodeFiles(b.Files) // A StagedFile has no field whose encoding can fail.
+	b.FileBatch.Files, _ = metadatapb.EncodeMessages(b.Files) // A StagedFile has no field whose encoding can fail.
 	return b.FileBatch
 }
 
