@@ -35,8 +35,6 @@ const (
 	idleReporterTicks = 20
 	// backgroundTimeout bounds the requests that no caller waits for.
 	backgroundTimeout = 10 * time.Second
-	// MaxMutationSize bounds one encoded mutation, such as a job record or a completion with its parts.
-	MaxMutationSize = 16 << 20
 	// A job sends several mutations to every shard. Behind maxJobBatchesInFlight commands, those of all jobs wait and
 	// then share one, so a burst of jobs costs few more commands than one. See journal/submission-bursts.md.
 	maxJobBatchesInFlight = 2
@@ -248,11 +246,11 @@ func (c *Client) sendMutation(ctx context.Context, ticket *Ticket, mutation *met
 
 func encodeMutation(id *blobpb.WriteID, mutation *metadatapb.Mutation) ([]byte, error) {
 	mutation.Writer, mutation.Sequence = id.Writer, id.Sequence
-	encoded, err := mutation.MarshalVT()
-	if len(encoded) > MaxMutationSize {
-		return nil, rpc.Errorf(rpc.Invalid, "metadata record has %d bytes, the limit is %d", len(encoded), MaxMutationSize)
+	encoded, err := metadatapb.EncodeMutation(mutation)
+	if err != nil {
+		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
-	return encoded, err
+	return encoded, nil
 }
 
 // findOutcome returns the outcome of the mutation at position, or nil for plain success.

@@ -29,6 +29,9 @@ func withRowCost(ctx context.Context, class credit.Class, rowCount int) context.
 // classifyProposal lets only a commit of results be refused. A scheduler repeats it without a limit, and other callers have timeouts.
 func classifyProposal(request *metadatapb.ProposeRequest) credit.Work {
 	work := credit.Work{Class: credit.Class(request.WorkClass), Cost: request.WorkCost}
-	work.IsRefusable = work.MayWait() && slices.ContainsFunc(request.Command.GetMutations(), metadatapb.IsResultBatch)
+	work.IsRefusable = work.MayWait() && slices.ContainsFunc(request.Command.GetMutations(), func(encoded []byte) bool {
+		var mutation metadatapb.Mutation
+		return mutation.UnmarshalVTUnsafe(encoded) == nil && mutation.GetCommitBatch() != nil
+	})
 	return work
 }

@@ -901,8 +901,11 @@ type Mutation struct {
 	// The placement epoch of a cluster map that allows the mutation's new copies, or zero.
 	PlacementEpoch uint64   `protobuf:"varint,41,opt,name=placement_epoch,json=placementEpoch,proto3" json:"placement_epoch,omitempty"`
 	Attempt        *Attempt `protobuf:"bytes,72,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, an S2 block of the whole mutation. The other fields then have only what is needed before it is applied.
+	// Since format version 4.
+	Compressed    []byte `protobuf:"bytes,114,opt,name=compressed,proto3" json:"compressed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -1297,6 +1300,13 @@ func (x *Mutation) GetPlacementEpoch() uint64 {
 func (x *Mutation) GetAttempt() *Attempt {
 	if x != nil {
 		return x.Attempt
+	}
+	return nil
+}
+
+func (x *Mutation) GetCompressed() []byte {
+	if x != nil {
+		return x.Compressed
 	}
 	return nil
 }
@@ -3883,7 +3893,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0eopen_distances\x18\x03 \x03(\x04R\ropenDistances\x12\x1e\n" +
 	"\n" +
 	"registered\x18\x04 \x01(\bR\n" +
-	"registered\"\x9f\x12\n" +
+	"registered\"\xbf\x12\n" +
 	"\bMutation\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x122\n" +
@@ -3934,7 +3944,10 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x18release_old_reservations\x18q \x01(\v2\x1a.mobula.metadata.FileBatchH\x00R\x16releaseOldReservations\x12J\n" +
 	"\x0fchange_recovery\x18d \x01(\v2\x1f.mobula.metadata.RecoveryChangeH\x00R\x0echangeRecovery\x12'\n" +
 	"\x0fplacement_epoch\x18) \x01(\x04R\x0eplacementEpoch\x122\n" +
-	"\aattempt\x18H \x01(\v2\x18.mobula.metadata.AttemptR\aattemptB\v\n" +
+	"\aattempt\x18H \x01(\v2\x18.mobula.metadata.AttemptR\aattempt\x12\x1e\n" +
+	"\n" +
+	"compressed\x18r \x01(\fR\n" +
+	"compressedB\v\n" +
 	"\toperation\"\x9a\x01\n" +
 	"\tPutObject\x12/\n" +
 	"\x06object\x18\x01 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x128\n" +

@@ -3,8 +3,6 @@ package metadatapb
 // The generated decoders allocate each nested message. Those on the path of a job's tasks are reused instead.
 
 import (
-	"slices"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -105,29 +103,4 @@ func decodeFields(
 		return nil
 	}
 	return message.UnmarshalVTUnsafe(encoded)
-}
-
-// The numbers of a Mutation's operations that carry a job's results and files.
-const (
-	commitBatchField  = 90
-	reserveFilesField = 110
-	linkFilesField    = 111
-)
-
-func hasField(encoded []byte, numbers ...protowire.Number) bool {
-	for len(encoded) > 0 {
-		number, _, rest, err := cutField(encoded)
-		if encoded = rest; err == nil && slices.Contains(numbers, number) {
-			return true
-		}
-	}
-	return false
-}
-
-// IsResultBatch reports whether the operation of an encoded Mutation is commit_batch.
-func IsResultBatch(mutation []byte) bool { return hasField(mutation, commitBatchField) }
-
-// IsJobBatch reports whether the operation of an encoded Mutation is commit_batch, reserve_files or link_files.
-func IsJobBatch(mutation []byte) bool {
-	return hasField(mutation, commitBatchField, reserveFilesField, linkFilesField)
 }

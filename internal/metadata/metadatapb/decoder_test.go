@@ -52,17 +52,3 @@ func TestReportIsDecodedWithoutItsSequences(t *testing.T) {
 		require.True(t, proto.Equal(expected, actual), "expected %v, got %v", expected, actual)
 	}
 }
-
-func TestOperationIsRecognizedWithoutDecoding(t *testing.T) {
-	fields := new(Mutation).ProtoReflect().Descriptor().Oneofs().ByName("operation").Fields()
-	for index := range fields.Len() {
-		mutation := &Mutation{Writer: 1, Sequence: 2, Bucket: &BucketRef{Id: 3}, Attempt: &Attempt{Number: 4}}
-		mutation.ProtoReflect().Set(fields.Get(index), mutation.ProtoReflect().NewField(fields.Get(index)))
-		encoded, err := mutation.MarshalVT()
-		require.NoError(t, err)
-		isResultBatch := mutation.GetCommitBatch() != nil
-		require.Equal(t, isResultBatch, IsResultBatch(encoded), fields.Get(index).Name())
-		isFileBatch := mutation.GetReserveFiles() != nil || mutation.GetLinkFiles() != nil
-		require.Equal(t, isResultBatch || isFileBatch, IsJobBatch(encoded), fields.Get(index).Name())
-	}
-}

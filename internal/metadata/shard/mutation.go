@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -11,8 +10,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-const minAliasedBatchSize = 16 << 10
-
 // Functions that return an *Outcome return nil for success without a value.
 
 func newOutcome(code metadatapb.Code) *metadatapb.Outcome { return &metadatapb.Outcome{Code: code} }
@@ -20,13 +17,7 @@ func newOutcome(code metadatapb.Code) *metadatapb.Outcome { return &metadatapb.O
 // applyMutation decides a mutation once. The check for an earlier delivery
 // precedes every check of the shard's state, so a resend cannot contradict it.
 func (m *Machine) applyMutation(commandWriter uint64, isWriterRefused bool, encoded []byte) *metadatapb.Outcome {
-	mutation := new(metadatapb.Mutation)
-	// One copy serves all the strings, and a mutation that waits does not keep its whole entry in memory.
-	// A job's large batch is most of its entry, and its bytes are only read.
-	if len(encoded) < minAliasedBatchSize || !metadatapb.IsJobBatch(encoded) {
-		encoded = bytes.Clone(encoded)
-	}
-	err := mutation.UnmarshalVTUnsafe(encoded)
+	mutation, err := metadatapb.DecodeMutation(encoded)
 	if err == nil && mutation.Operation == nil && len(mutation.ProtoReflect().GetUnknown()) > 0 {
 		// A replica that knows the operation applies it, so a rejection here would be a divergence.
 		m.err = cmp.Or(m.err, fmt.Errorf("%w: a mutation has an unknown operation", format.ErrUnsupported))

@@ -30,7 +30,9 @@ func (w *batchWriter) newCommand(mutation *metadatapb.Mutation) *metadatapb.Comm
 	w.lastSequence++
 	mutation.Writer, mutation.Sequence, mutation.Bucket = 1, w.lastSequence, &metadatapb.BucketRef{Id: testBucketID, Generation: 1}
 	progress := &metadatapb.Progress{Revision: w.lastSequence, Mark: w.lastSequence + 1, OpenDistances: []uint64{1}}
-	return &metadatapb.Command{Version: FormatVersion, Writer: 1, Progress: progress, Mutations: [][]byte{encodeMessage(w.t, mutation)}}
+	encoded, err := metadatapb.EncodeMutation(mutation)
+	require.NoError(w.t, err)
+	return &metadatapb.Command{Version: FormatVersion, Writer: 1, Progress: progress, Mutations: [][]byte{encoded}}
 }
 
 func (w *batchWriter) sendMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
@@ -78,6 +80,13 @@ func (w *batchWriter) scanResults(limit uint32) (results []*metadatapb.TaskResul
 		results = append(results, page.Results...)
 	}
 	return results
+}
+
+func TestCompressedBatchHasTheSpansOfItsJobAndOutputs(t *testing.T) {
+	w, batch := newBatchWriter(t), newBatch(rand.Perm(100)...)
+	command := w.newCommand(batch)
+	require.Less(t, len(command.Mutations[0]), batch.SizeVT()/2)
+	require.Equal(t, appendMutationSpan(nil, batch), w.machine.AppendWrittenSpans(nil, encodeMessage(t, command)))
 }
 
 func TestScanMergesOverlappingRowsOfBothFormats(t *testing.T) {

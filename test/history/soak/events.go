@@ -112,8 +112,8 @@ func getProposal(request any) *metadatapb.ProposeRequest {
 func matchMutation(isMatch func(*metadatapb.Mutation) bool) func(any) bool {
 	return func(request any) bool {
 		return slices.ContainsFunc(getProposal(request).GetCommand().GetMutations(), func(encoded []byte) bool {
-			var mutation metadatapb.Mutation
-			return mutation.UnmarshalVTUnsafe(encoded) == nil && isMatch(&mutation)
+			mutation, err := metadatapb.DecodeMutation(encoded)
+			return err == nil && isMatch(mutation)
 		})
 	}
 }
