@@ -39,8 +39,15 @@ func (w *LatencyWindow) GetMilliseconds() uint32 {
 			durations = append(durations, sample.end.Sub(sample.start))
 		}
 	}
-	milliseconds := uint32(max(findLowerMedian(durations), 0).Milliseconds())
-	if len(durations) < minLatencySampleCount || milliseconds < 2 {
+	if len(durations) < minLatencySampleCount {
+		return 0
+	}
+	return roundMilliseconds(findLowerMedian(durations))
+}
+
+func roundMilliseconds(duration time.Duration) uint32 {
+	milliseconds := uint32(max(duration, 0).Milliseconds())
+	if milliseconds < 2 {
 		return 0
 	}
 	return 1 << (bits.Len32(milliseconds) - 1)

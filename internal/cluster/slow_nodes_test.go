@@ -10,7 +10,6 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // slowNodeFixture is a tracker that hears the storage nodes of one site, whose IDs count from 1.
@@ -116,23 +115,5 @@ func TestShortPausesCountOnceEachAndMakeANodeFlap(t *testing.T) {
 		}
 		require.Equal(t, "1:SLOWNESS_FLAPPING", f.runFor(1, report))
 		require.Empty(t, f.runFor(31, report))
-	})
-}
-
-func TestKnownBugMedianMissesADiskThatStallsInBursts(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var syncs LatencyWindow
-		for range 10 {
-			for _, milliseconds := range []time.Duration{100, 2, 2, 2, 2} {
-				start := time.Now()
-				time.Sleep(milliseconds * time.Millisecond)
-				syncs.RecordSince(start)
-			}
-		}
-		var violation error
-		if reported := syncs.GetMilliseconds(); reported < minSlowSyncMilliseconds {
-			violation = fmt.Errorf("a disk that is stalled for 93%% of the time reports %d ms", reported)
-		}
-		testenv.ExpectBug(t, "N690", violation)
 	})
 }

@@ -64,7 +64,7 @@ type Node struct {
 	// stopTaskRetries is nil unless the set-up of tasks failed at the start.
 	stopTaskRetries      func()
 	garbageBacklog       backlogCache
-	raftSyncs, blobSyncs cluster.LatencyWindow
+	raftSyncs, blobSyncs cluster.SyncWindow
 	// isStopping is set when Close begins.
 	isStopping atomic.Bool
 

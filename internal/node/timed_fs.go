@@ -25,7 +25,7 @@ type timedFS struct {
 type syncRecorder func(start time.Time, longestWrite time.Duration)
 
 // newTimedFS returns the file system of one store.
-func (n *Node) newTimedFS(store string, latest *cluster.LatencyWindow) vfs.FS {
+func (n *Node) newTimedFS(store string, latest *cluster.SyncWindow) vfs.FS {
 	durations := promauto.With(n.registry).NewHistogram(prometheus.HistogramOpts{
 		Name: "mobula_fsync_duration_seconds", Help: "Duration of fsync and fdatasync calls.",
 		ConstLabels: prometheus.Labels{"store": store}, Buckets: prometheus.ExponentialBuckets(0.000125, 2, 17),

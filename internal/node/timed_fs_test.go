@@ -22,7 +22,7 @@ func TestDiskLatencyIncludesTheWriteBeforeASync(t *testing.T) {
 			return nil
 		})
 		n := &Node{config: Config{FS: errorfs.Wrap(vfs.NewMem(), delayWrites)}, registry: prometheus.NewRegistry()}
-		var latest cluster.LatencyWindow
+		var latest cluster.SyncWindow
 		file, err := n.newTimedFS("blob", &latest).Create("file", vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		for range 3 {
