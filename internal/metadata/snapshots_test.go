@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -126,7 +125,6 @@ func TestOverlappingSnapshotsAreInstantsAndStarveNoWriter(t *testing.T) {
 		}
 		return nil
 	})
-	f.ctx = f.newContext(clustertest.Timeout) // The writers may have used all of the first timeout.
 	for _, submitted := range snapshots {
 		require.NotEmpty(t, submitted)
 		for _, snapshot := range submitted {

@@ -38,10 +38,7 @@ func TestAsOrdinaryUser(t *testing.T) {
 		t.Skip("the tests already run as an ordinary user")
 	}
 	t.Parallel()
-	command := exec.Command(ownExecutable)
-	for _, name := range []string{"test.timeout", "test.parallel"} {
-		command.Args = append(command.Args, "-"+name+"="+flag.Lookup(name).Value.String())
-	}
+	command := exec.Command(ownExecutable, "-test.timeout=5m", "-test.parallel="+flag.Lookup("test.parallel").Value.String())
 	command.Dir = "/"
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: ordinaryUserID, Gid: ordinaryUserID}}
 	output, err := command.CombinedOutput()
@@ -108,9 +105,6 @@ func (f *fixture) newSandbox(spec Spec) testSandbox {
 	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, defaultLimits.MemoryBytes)
 	limits.DiskBytes = cmp.Or(limits.DiskBytes, defaultLimits.DiskBytes)
 	limits.Timeout = cmp.Or(limits.Timeout, defaultLimits.Timeout)
-	if spec.keepsPriority {
-		require.NoError(f, f.manager.cgroups.setCPUWeight(defaultCPUWeight))
-	}
 	sandbox, err := f.manager.NewSandbox(f.Context(), spec)
 	require.NoError(f, err)
 	return testSandbox{f, sandbox}

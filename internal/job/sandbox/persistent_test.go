@@ -179,7 +179,7 @@ func TestLimitsApplyToPersistentProcesses(t *testing.T) {
 			api.MemoryLimitExceeded: {Limits{MemoryBytes: 64 << 20}, `$big = "x" x 2e8; 1 while 1`},
 			api.Timeout:             {Limits{Timeout: 3 * time.Second}, "1 while 1"},
 		} {
-			s := f.newPersistentSandbox(Spec{Limits: testCase.limits, keepsPriority: true})
+			s := f.newPersistentSandbox(Spec{Limits: testCase.limits})
 			s.requirePrograms("perl")
 			s.warmUp(command, "perl")
 			_, failure := s.runTask(newTask(command, []byte(testCase.action)))

@@ -233,7 +233,7 @@ func TestWorkerTaskIsNotFailedByAnEarlierOne(t *testing.T) {
 func TestWorkerStartAndEachTaskHaveTheirOwnTimeLimit(t *testing.T) {
 	t.Parallel()
 	w := newFixture(t, Config{}).newWorker(Spec{
-		Limits: Limits{Timeout: 4 * time.Second}, Environment: []string{"START=time.sleep(2.1)"}, keepsPriority: true,
+		Limits: Limits{Timeout: 4 * time.Second}, Environment: []string{"START=time.sleep(2.1)"},
 	})
 	for range 2 {
 		w.requireSuccess((*testWorker).runAlone, "time.sleep(2.1)")
@@ -252,7 +252,7 @@ func TestWorkerThatCannotStart(t *testing.T) {
 		"true":                             "without answering",
 		"sleep 60":                         "time limit",
 	} {
-		w := f.newWorker(Spec{Limits: Limits{Timeout: 3 * time.Second}, keepsPriority: true})
+		w := f.newWorker(Spec{Limits: Limits{Timeout: 3 * time.Second}})
 		w.command = command
 		result := w.runAlone("pass", textInput)
 		require.Contains(t, result.Failure.Message, message)

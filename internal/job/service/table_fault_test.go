@@ -97,9 +97,8 @@ func TestCohortLacksSpace(t *testing.T) {
 			spec := f.newCohortSpec(`if [ $lane = 4 ]; then truncate -s 40M "$MOBULA_OUTPUT_DIR/large"; fi`,
 				`if [ $sample = b ]; then head -c 40M /dev/zero; fi`)
 			id := f.submitJob(spec)
-			// The first attempt of the group waits 30 s for space, which would take half the timeout of waitForEnd.
+			// The file waits for space, which would take much of the timeout of waitForEnd.
 			f.waitForStatus(id, func(status *api.JobStatus) bool { return status.FailedCount == 1 })
-			f.waitForStatus(id, func(status *api.JobStatus) bool { return status.RetryCount > 0 || status.State.IsFinal() })
 			status, results := f.waitForEnd(id, api.JobFailed)
 			require.Equal(t, []api.TaskErrorCode{"", "", "", code, code, api.UpstreamFailed}, listResultCodes(results))
 			require.Equal(t, "1.lane 2.lane 3.lane", f.listPublishedNames())
