@@ -83,6 +83,19 @@ func (f *fixture) newClient(endpoint string) *client.Client {
 	return created
 }
 
+// runWithoutHedges leaves one of each site's two storage nodes running during write, so no write gets a surplus copy.
+func (f *fixture) runWithoutHedges(write func()) {
+	spareNodes := []string{"east-storage-2", "west-storage-2"}
+	for _, name := range spareNodes {
+		f.StopNode(name)
+	}
+	write()
+	for _, name := range spareNodes {
+		f.StartNode(name)
+	}
+	f.WaitReady()
+}
+
 func generateBytes(seed, size int) []byte {
 	data := make([]byte, size)
 	_, _ = rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8), byte(size), byte(size >> 8)}).Read(data)

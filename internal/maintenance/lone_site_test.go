@@ -154,18 +154,11 @@ func TestPlainRemovalFollowsATemporaryOne(t *testing.T) {
 func TestPlanOfASiteReturnLeavesOutGarbage(t *testing.T) {
 	// Without maintenance no garbage is deleted, and no shard counts its single copies.
 	f := newFixture(t, loneSiteOptions, maintenance.Config{Disabled: true})
-	// With one node in each site, no hedged write leaves a copy that no shard knows of.
-	spareNodes := []string{"east-storage-2", "west-storage-2"}
-	for _, name := range spareNodes {
-		f.StopNode(name)
-	}
-	for _, key := range []string{"kept", "replaced", "replaced", "replaced"} {
-		f.putObject(key, generateBytes(1, 4096))
-	}
-	for _, name := range spareNodes {
-		f.StartNode(name)
-	}
-	f.WaitReady()
+	f.runWithoutHedges(func() {
+		for _, key := range []string{"kept", "replaced", "replaced", "replaced"} {
+			f.putObject(key, generateBytes(1, 4096))
+		}
+	})
 	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{Temporary: true})
 	f.putObject("replaced", generateBytes(2, 4096))
 	f.waitUntil(func(c *assert.CollectT) {

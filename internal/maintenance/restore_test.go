@@ -368,7 +368,7 @@ func TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage(t *testing.T) {
 		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(directory)))
 	})
 	f.WaitReady()
-	f.putObject("after", []byte("after"))
+	f.runWithoutHedges(func() { f.putObject("after", []byte("after")) })
 	f.restartNodes(clusterpb.Role_ROLE_UNSPECIFIED, func(name, directory string) {
 		for _, file := range []string{"consensus", "marks-0", "marks-1"} {
 			require.NoError(t, os.RemoveAll(filepath.Join(directory, file)))

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
@@ -52,8 +53,9 @@ func waitForProgress(t *testing.T, c *harness.Cluster, id string) (status *api.J
 func requireOneResultForEachInput(t *testing.T, c *harness.Cluster, id string, inputs map[string][]byte) *api.JobStatus {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.RecoveryTimeout)
 	defer cancel()
-	status, err := c.West.WaitJob(ctx, id, client.WaitOptions{})
-	require.NoError(t, err)
+	var lastStatus *api.JobStatus
+	status, err := c.West.WaitJob(ctx, id, client.WaitOptions{OnStatus: func(s *api.JobStatus) { lastStatus = s }})
+	require.NoError(t, err, "last status: %+v", lastStatus)
 	require.Equal(t, api.JobSucceeded, status.State)
 	require.EqualValues(t, len(inputs), status.InputCount)
 	require.EqualValues(t, len(inputs), status.SucceededCount)
@@ -81,11 +83,25 @@ func requireOneResultForEachInput(t *testing.T, c *harness.Cluster, id string, i
 	return status
 }
 
+// waitForBusyNode returns a storage node that runs tasks. One that has been slow gets none.
+func waitForBusyNode(t *testing.T, c *harness.Cluster) (name string) {
+	require.EventuallyWithT(t, func(collect *assert.CollectT) {
+		status, err := c.West.GetClusterStatus(t.Context())
+		require.NoError(collect, err)
+		index := slices.IndexFunc(status.Nodes, func(node api.NodeStatus) bool {
+			return node.RunningTaskCount > 0 && !node.Slow
+		})
+		require.GreaterOrEqual(collect, index, 0, "no node runs a task")
+		name = status.Nodes[index].Name
+	}, harness.RecoveryTimeout, harness.PollInterval)
+	return name
+}
+
 func TestStorageNodeKilledMidJob(t *testing.T) {
 	c := harness.StartCluster(t, slowJobOptions)
 	id, inputs := startSlowJob(t, c)
 	waitForProgress(t, c, id)
-	require.NoError(t, c.Kill(t.Context(), "east-storage-1"))
+	require.NoError(t, c.Kill(t.Context(), waitForBusyNode(t, c)))
 	require.Positive(t, requireOneResultForEachInput(t, c, id, inputs).RetryCount)
 }
 
