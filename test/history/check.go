@@ -107,15 +107,15 @@ func selectKeys(keys []string, prefix string) []string {
 	return keys[:sort.Search(len(keys), func(index int) bool { return !strings.HasPrefix(keys[index], prefix) })]
 }
 
-// isNotFound reports whether the reply says that the key is absent. A reply to HEAD has no code.
+// isNotFound reports whether the reply says that the key is absent. A reply to HEAD has no code, and a shell has that of the API.
 func (o *Operation) isNotFound() bool {
-	return o.Status == http.StatusNotFound && (o.Code == "NoSuchKey" || o.Kind == Head)
+	return o.Status == http.StatusNotFound && (o.Code == "NoSuchKey" || o.Kind == Head || o.Kind == Shell)
 }
 
 // isExpectedRejection reports whether the workload's requests can earn this 4xx reply.
 func (o *Operation) isExpectedRejection() bool {
 	switch o.Kind {
-	case Get, Head, Copy:
+	case Get, Head, Copy, Shell:
 		return o.isNotFound()
 	case GetRange:
 		return o.isNotFound() || o.Status == http.StatusRequestedRangeNotSatisfiable

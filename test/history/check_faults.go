@@ -62,7 +62,7 @@ func (c *checker) checkFaults(withTiming bool) {
 
 // isLateFailure exempts the requests whose duration may grow with their size or their attempts.
 func (o *Operation) isLateFailure() bool {
-	return o.Outcome == Unknown && !o.IsResent && o.Return-o.Call > maxReplyTime && !slices.Contains([]Kind{PutStreamed, UploadStep, Complete, Copy}, o.Kind)
+	return o.Outcome == Unknown && !o.IsResent && o.Return-o.Call > maxReplyTime && !slices.Contains([]Kind{PutStreamed, UploadStep, Complete, Copy, Shell}, o.Kind)
 }
 
 // HasCoverage reports whether the traffic so far is enough for a result.
@@ -123,10 +123,19 @@ func (h *History) findCoverageGaps(withJobs bool) (gaps []string) {
 	if withJobs && !slices.ContainsFunc(h.QueuedJobs, (*QueuedJob).hasSucceeded) {
 		requireCount(0, 1, "succeeded jobs that were queued")
 	}
+	// Only real tasks have images and shells.
+	if slices.ContainsFunc(h.Jobs, func(job *Job) bool { return job.Spec.Image != "" }) {
+		requireCount(kindCounts[Shell], 1, "successes of "+string(Shell))
+		if !slices.ContainsFunc(h.Jobs, func(job *Job) bool { return job.hasReusedResult() && job.Spec.Image != "" }) {
+			requireCount(0, 1, "ended jobs with a reused result in an image")
+		}
+	}
 	for subject, isMatch := range map[string]func(*Job) bool{
 		"ended jobs with published files": func(job *Job) bool { return len(job.Published) > 0 },
 		"ended jobs with a split input":   func(job *Job) bool { return job.Spec.SplitBytes > 0 && job.Error == "" },
-		"ended jobs with a reused result": (*Job).hasReusedResult,
+		"ended jobs with a reused result on the host, whose programs must not change during the run": func(job *Job) bool {
+			return job.hasReusedResult() && job.Spec.Image == ""
+		},
 		"ended jobs with a group of rows": (*Job).hasGroupOutput,
 	} {
 		if withJobs && !slices.ContainsFunc(h.Jobs, isMatch) {

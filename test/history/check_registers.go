@@ -132,7 +132,7 @@ func (c *checker) addOperation(registers registerSet, o *Operation) {
 				registers.addAccess(entry.Key, a)
 			}
 		}
-	case o.isRead() && o.Outcome == Succeeded:
+	case (o.isRead() || o.Kind == Shell) && o.Outcome == Succeeded:
 		a.value = o.Value
 		registers.addAccess(o.Key, a)
 	case o.isWrite() && (o.Outcome == Succeeded || o.Outcome == Unknown):

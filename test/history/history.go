@@ -50,6 +50,7 @@ const (
 	List        Kind = "list"
 	UploadStep  Kind = "upload-step"
 	Submit      Kind = "submit"
+	Shell       Kind = "shell"
 )
 
 var (

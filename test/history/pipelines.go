@@ -26,26 +26,24 @@ var (
 	splitShape = []api.Phase{{Type: api.Map, Command: splitCommand}}
 )
 
-// startPipelineClients starts a client whose jobs publish files, and each reuse the previous one, and a client whose jobs split a text.
-func (w *Workload) startPipelineClients(g *group, withImages bool) {
+// startReusingClient starts a client whose jobs publish files, and each reuse the previous one.
+func (w *Workload) startReusingClient(g *group, usesImage bool) {
 	bucket, previousID := w.recorder.history.Bucket, ""
 	directory, image, hasReused := "", "", false
 	w.startClient(jobInterval, func(random *rand.Rand) bool {
-		job := w.newJob(filesShape)
-		// Jobs keep their directory until one has reused a result. The writers leave it, so that does not depend on their speed.
-		if hasReused || previousID == "" {
-			directory, image = g.getDirectory(), ""
-		}
-		// Until then they run in an image, because the change of any file of the host would prevent the reuse.
-		if withImages && !hasReused && image == "" {
+		if usesImage && image == "" {
 			name := w.newUniqueKey("", "programs")
 			if w.addProgramImage(name, "bash", "md5sum", "mkdir", "sleep", "tee") != nil {
 				return false
 			}
 			image = name
 		}
-		job.Spec.Image = image
-		job.Spec.Inputs = []string{client.FormatURL(bucket, directory)}
+		job := w.newJob(filesShape)
+		// Jobs keep their directory until one has reused a result. The writers leave it, so that does not depend on their speed.
+		if hasReused || previousID == "" {
+			directory = g.getDirectory()
+		}
+		job.Spec.Image, job.Spec.Inputs = image, []string{client.FormatURL(bucket, directory)}
 		job.Spec.Publish, job.Spec.Reuse = client.FormatURL(bucket, w.newUniqueKey(OutputPrefix, "published")+"/"), previousID
 		isAccepted := w.completeJob(job, random)
 		if previousID = ""; isAccepted && job.Error == "" {
@@ -53,6 +51,11 @@ func (w *Workload) startPipelineClients(g *group, withImages bool) {
 		}
 		return isAccepted
 	})
+}
+
+// startSplitClient starts a client whose jobs split a text.
+func (w *Workload) startSplitClient() {
+	bucket := w.recorder.history.Bucket
 	w.startClient(jobInterval, func(random *rand.Rand) bool {
 		var text strings.Builder
 		for index := range 500 + random.IntN(500) {

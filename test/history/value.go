@@ -100,6 +100,17 @@ func (t *valueTable) identifyValue(info client.ObjectInfo) (ValueID, error) {
 	return id, nil
 }
 
+// identifyDigest returns the value whose bytes have the MD5 digest.
+func (t *valueTable) identifyDigest(digest string) (ValueID, error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	index := slices.IndexFunc(t.values, func(value Value) bool { return value.Digest == digest })
+	if index < 0 {
+		return unidentified, corruptionError{fmt.Errorf("no client wrote bytes with the MD5 %s", digest)}
+	}
+	return ValueID(index + 1), nil
+}
+
 func (t *valueTable) verifyETag(id ValueID, etag string, err error) error {
 	if expected := t.getValue(id).ETag; err == nil && etag != expected {
 		return corruptionError{fmt.Errorf("the reply has ETag %q, expected %q", etag, expected)}

@@ -43,7 +43,7 @@ const firstDeletableKey = 7
 type WorkloadConfig struct {
 	GroupCount int
 	WithJobs   bool
-	// WithImages adds jobs in images and jobs with a stream, which need real tasks.
+	// WithImages adds jobs in images, jobs with a stream and shells, which need real tasks.
 	WithImages bool
 	// IsPaced makes the clients slow outside the calls of StartBurst, and large objects rare.
 	IsPaced bool
@@ -119,9 +119,12 @@ func (r *Recorder) StartWorkload(ctx context.Context, config WorkloadConfig) *Wo
 			if config.WithImages {
 				w.startClient(jobInterval, w.runImageJob)
 				w.startClient(streamJobInterval, w.runStreamJob)
+				w.startClient(jobInterval, w.runShell)
+				w.startReusingClient(g, true)
 			}
 			if config.WithJobs {
-				w.startPipelineClients(g, config.WithImages)
+				w.startReusingClient(g, false)
+				w.startSplitClient()
 				w.startTableClient()
 				w.startClient(jobInterval, w.runJobChain)
 				for _, shape := range jobShapes {

@@ -199,6 +199,11 @@ var historyMutants = []Mutant{
 		Checks: lostWriteChecks, Faults: []string{"roll-back-groups"},
 	},
 	{
+		Name:   "no-parity",
+		Edits:  []Edit{{"internal/blob/parity.go", "if end > r.coveredSize {", "if end > 0 {"}},
+		Checks: []history.Check{history.CheckAvailability}, Faults: []string{"bad-sectors"},
+	},
+	{
 		// A replica that lags takes a mark for a loss.
 		Name:   "no-mark-barrier",
 		Edits:  []Edit{{"internal/consensus/marks.go", "if err := g.Read(ctx, view); err != nil {", "if err := g.View(ctx, 0, view); err != nil {"}},

@@ -18,6 +18,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
@@ -273,6 +275,9 @@ func (c *Cluster) DelaySyncs(name string, delay time.Duration) {
 		m.disk.extraSyncDelay.Store(int64(delay))
 	}
 }
+
+// GetDisk implements soak.DiskProvider.
+func (c *Cluster) GetDisk(name string) vfs.FS { return c.selectMachines(name)[0].disk }
 
 // Resume delivers what Pause has held.
 func (c *Cluster) Resume(targets ...string) error { c.setPaused(targets, false); return nil }

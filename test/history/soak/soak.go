@@ -87,7 +87,9 @@ type run struct {
 // Run returns the history of a run. A cluster that does not recover is part of the history, and no error.
 func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 	if len(config.Faults) == 0 {
-		config.Faults = ListFaults()
+		if config.Faults = ListFaults(); config.NextBinary != "" {
+			config.Faults = append(config.Faults, UpgradeFault)
+		}
 	}
 	for _, name := range config.Faults {
 		if name == UpgradeFault && config.NextBinary != "" {
@@ -103,10 +105,10 @@ func Run(ctx context.Context, config Config) (_ *history.History, err error) {
 	if config.RecoveryTimeout == 0 {
 		config.RecoveryTimeout = defaultRecoveryTimeout
 	}
-	if config.StartCluster == nil {
-		config.StartCluster = config.startProcesses
-	}
 	r := &run{Config: config, ctx: ctx, random: rand.New(rand.NewPCG(config.Seed, 0))}
+	if r.StartCluster == nil {
+		r.StartCluster = r.startProcesses
+	}
 	defer func() {
 		if r.cluster != nil {
 			err = errors.Join(err, r.cluster.Kill(context.Background(), allSites...), r.cluster.Down(context.Background()))
@@ -283,15 +285,19 @@ func (r *run) checkCopies(ctx context.Context) error {
 	return err
 }
 
-// verifyFinalState collects all garbage, restarts every node, and reads each site's copies with the other site down.
-func (r *run) verifyFinalState() error {
-	err := r.waitUntil(func(ctx context.Context) error {
+func (r *run) collectGarbage() error {
+	return r.waitUntil(func(ctx context.Context) error {
 		report, err := r.recorder.Failover.CollectGarbage(ctx)
 		if err == nil && len(report.SkippedNodes) > 0 {
 			err = fmt.Errorf("garbage collection skipped %q", report.SkippedNodes)
 		}
 		return err
 	})
+}
+
+// verifyFinalState collects all garbage, restarts every node, and reads each site's copies with the other site down.
+func (r *run) verifyFinalState() error {
+	err := r.collectGarbage()
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,10 @@ func TestPromisesHoldDuringMaintenanceAndARollingUpgrade(t *testing.T) {
 	requirePromises(t, "maintenance", UpgradeFault)
 }
 
+func TestPromisesHoldWithBadSectorsAndWithoutASite(t *testing.T) {
+	requirePromises(t, "bad-sectors", "preview-without-site")
+}
+
 func requirePromises(t *testing.T, faults ...string) {
 	directory, err := os.MkdirTemp("", "mobula-soak-")
 	require.NoError(t, err)

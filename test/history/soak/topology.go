@@ -94,31 +94,6 @@ func (r *run) drainNode(role string) error {
 		r.applyChange(node.Site, (*client.Client).UndrainNode, node.Name, false))
 }
 
-// killNodesInMaintenance kills as many of some random nodes as the cluster accepts, and requires full service.
-func (r *run) killNodesInMaintenance() error {
-	var names []string
-	for _, role := range []string{"storage", "metadata", "storage", "metadata", "storage", "metadata", "scheduler"} {
-		name := r.chooseNode(role).Name
-		request := api.MaintenanceRequest{Nodes: []string{name}, DurationSeconds: 3600}
-		err := r.waitUntil(func(ctx context.Context) error {
-			check, err := r.recorder.Failover.SetMaintenance(ctx, request)
-			if err == nil && len(check.Warnings) == 0 {
-				names = append(names, name)
-			}
-			if client.GetErrorCode(err) == "Conflict" && len(names) > 0 {
-				return nil
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	r.noteTargets(names...)
-	err := errors.Join(r.killNodes(names...), r.holdFault(3*time.Second, dataSites, dataSites), r.restoreNodes(names...))
-	return errors.Join(err, r.setMaintenance(api.MaintenanceRequest{End: true}))
-}
-
 // removeSite removes a site that is down or cut off, lets it return while it is removed, and restores it. With
 // Force the witness is down as well, so the survivor has no quorum. After a temporary removal, one storage node
 // returns with an empty disk.

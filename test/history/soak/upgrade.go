@@ -14,11 +14,14 @@ import (
 	"github.com/mobula-store/mobula/test/history/mutation"
 )
 
-// UpgradeFault is a rolling upgrade to Config.NextBinary. It needs processes, and can occur once in a run.
+// UpgradeFault is a rolling upgrade to Config.NextBinary. It needs processes. Only its first occurrence has an effect.
 const UpgradeFault = "upgrade"
 
 // upgradeCluster upgrades the nodes in random order. Meanwhile it kills some, and takes them back to the old binary.
 func (r *run) upgradeCluster() error {
+	if r.Binary == r.NextBinary {
+		return nil
+	}
 	var names []string
 	for _, index := range r.random.Perm(len(r.nodes)) {
 		names = append(names, r.nodes[index].Name)
@@ -44,6 +47,7 @@ func (r *run) upgradeCluster() error {
 			return err
 		}
 	}
+	r.Binary = r.NextBinary
 	return nil
 }
 

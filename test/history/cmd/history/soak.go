@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -27,8 +28,9 @@ func newSoakCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "soak",
 		Short: "Run local clusters under seeded random faults and check their histories",
-		Long:  "A failed run keeps its history and the nodes' logs and data.\n\nFaults: " + strings.Join(soak.ListFaults(), ", "),
-		Args:  cobra.NoArgs,
+		Long: "A failed run keeps its history and the nodes' logs and data.\n\nFaults: " +
+			strings.Join(soak.ListFaults(), ", ") + ", and without --binary " + soak.UpgradeFault,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			directory, err := os.MkdirTemp("", "mobula-soak-")
 			if err != nil {
@@ -40,6 +42,13 @@ func newSoakCommand() *cobra.Command {
 				defer os.Remove(config.Binary)
 				if err := mutation.BuildBinary(config.Binary); err != nil {
 					return err
+				}
+				if len(config.Faults) == 0 || slices.Contains(config.Faults, soak.UpgradeFault) {
+					config.NextBinary = filepath.Join(directory, "mobula-next")
+					defer os.Remove(config.NextBinary)
+					if err := mutation.BuildBinary(config.NextBinary, mutation.NextVersionEdits...); err != nil {
+						return err
+					}
 				}
 			}
 			var runs errgroup.Group
