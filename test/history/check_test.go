@@ -102,6 +102,7 @@ func TestDoctoredHistoriesFail(t *testing.T) {
 	for check, cases := range map[Check]map[string]func(*builder){
 		CheckLinearizability: {
 			"stale read":      func(b *builder) { b.addOperation(Get, keyA, 1, 10, 11) },
+			"stale shell":     func(b *builder) { b.addOperation(Shell, keyA, 1, 10, 11) },
 			"lost key":        func(b *builder) { b.addOperation(Get, keyA, Absent, 10, 11) },
 			"another's value": func(b *builder) { b.addOperation(Head, keyA, 4, 10, 11) },
 			"future value":    func(b *builder) { b.addOperation(Get, keyA, 3, 3, 4) },
