@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const (
@@ -59,8 +58,8 @@ func BenchmarkReads(b *testing.B) {
 	b.Run("scan-snapshot-shard", func(b *testing.B) {
 		rowCount := 0
 		for b.Loop() {
-			require.NoError(b, f.east.ScanSnapshot(b.Context(), snapshot, 0, func(page []*metadatapb.PinnedObject) error {
-				rowCount += len(page)
+			require.NoError(b, f.east.ScanSnapshot(b.Context(), snapshot, 0, nil, func(page SnapshotPage) error {
+				rowCount += len(page.Objects)
 				return nil
 			}))
 		}

@@ -172,8 +172,8 @@ func (f *fixture) classifyCopy(blob *blobpb.Blob) metadatapb.CopyStatus {
 func (f *fixture) scanSizes(snapshot *Snapshot) map[string]int64 {
 	sizes := map[string]int64{}
 	for shardID := range f.west.GetShardCount() {
-		require.NoError(f.t, f.west.ScanSnapshot(f.ctx, snapshot, shardID, func(page []*metadatapb.PinnedObject) error {
-			for _, pinned := range page {
+		require.NoError(f.t, f.west.ScanSnapshot(f.ctx, snapshot, shardID, nil, func(page SnapshotPage) error {
+			for _, pinned := range page.Objects {
 				if _, found := sizes[pinned.Key]; found {
 					return fmt.Errorf("key %q appears twice", pinned.Key)
 				}

@@ -263,12 +263,6 @@ func (c *Client) checkSnapshot(snapshot *Snapshot) error {
 	return nil
 }
 
-// ScanSnapshot streams one shard's pinned objects and absent named keys, each once, in (bucket ID, key) order.
-// The objects are as StripForTask leaves them, and valid only during the call of visit. It needs no quorum.
-func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, visit func(page []*metadatapb.PinnedObject) error) error {
-	return c.ScanSnapshotFrom(ctx, snapshot, shard, nil, func(page SnapshotPage) error { return visit(page.Objects) })
-}
-
 // SnapshotPage is a part of one shard's snapshot.
 type SnapshotPage struct {
 	Objects []*metadatapb.PinnedObject
@@ -279,8 +273,9 @@ type SnapshotPage struct {
 	NextCursor []byte
 }
 
-// ScanSnapshotFrom is ScanSnapshot from cursor on.
-func (c *Client) ScanSnapshotFrom(ctx context.Context, snapshot *Snapshot, shard uint32, cursor []byte, visit func(SnapshotPage) error) error {
+// ScanSnapshot streams one shard's pinned objects and absent named keys from cursor on, each once, in (bucket ID, key) order.
+// The objects are as StripForTask leaves them, and valid only during the call of visit. It needs no quorum.
+func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, cursor []byte, visit func(SnapshotPage) error) error {
 	if err := c.checkSnapshot(snapshot); err != nil {
 		return err
 	}

@@ -216,7 +216,7 @@ func TestSnapshotGivesEachKeyItsFirstPosition(t *testing.T) {
 	require.NoError(t, err)
 	positions, hiddenCount := map[string]uint32{}, int64(0)
 	for shardID := range f.west.GetShardCount() {
-		require.NoError(t, f.west.ScanSnapshotFrom(f.ctx, snapshot, shardID, nil, func(page SnapshotPage) error {
+		require.NoError(t, f.west.ScanSnapshot(f.ctx, snapshot, shardID, nil, func(page SnapshotPage) error {
 			hiddenCount += page.HiddenCount
 			for _, pinned := range page.Objects {
 				positions[strings.Clone(pinned.Key)] = pinned.Position

@@ -233,8 +233,8 @@ func TestSnapshotHasConfirmedWritesAndNoHeldOne(t *testing.T) {
 		f.requireContent(f.west, key, "333")
 	}
 	sizes := map[string]int64{}
-	require.NoError(t, f.west.Metadata.ScanSnapshot(ctx, snapshot, 0, func(page []*metadatapb.PinnedObject) error {
-		for _, pinned := range page {
+	require.NoError(t, f.west.Metadata.ScanSnapshot(ctx, snapshot, 0, nil, func(page metadata.SnapshotPage) error {
+		for _, pinned := range page.Objects {
 			sizes[pinned.Key] = pinned.Object.Blob.Size
 		}
 		return nil

@@ -169,7 +169,7 @@ func (f *fixture) startSnapshot(ctx context.Context) error {
 		time.Sleep(time.Second)
 		assert.NoError(f, f.records.ReleaseSnapshot(ctx, snapshot.ID))
 	})
-	if err := f.records.ScanSnapshot(ctx, snapshot, 0, func([]*metadatapb.PinnedObject) error { return errFirstPage }); !errors.Is(err, errFirstPage) {
+	if err := f.records.ScanSnapshot(ctx, snapshot, 0, nil, func(metadata.SnapshotPage) error { return errFirstPage }); !errors.Is(err, errFirstPage) {
 		return fmt.Errorf("the snapshot has no first page: %w", err)
 	}
 	return nil

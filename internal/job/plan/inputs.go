@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -52,14 +53,23 @@ type InputScan struct {
 	plan      *jobpb.Plan
 	shard     uint32
 	numbering *TaskNumbering
-	cursor    []byte
+	position  atomic.Pointer[scanPosition]
 	// HiddenCount is the sum of that of the visited pages.
 	HiddenCount int64
 }
 
+// scanPosition is where the last call of ScanPages has stopped, after inputCount inputs.
+type scanPosition struct {
+	cursor     []byte
+	inputCount int64
+	isEnd      bool
+}
+
 // NewInputScan returns a scan that starts at the shard's first input.
 func NewInputScan(records *metadata.Client, plan *jobpb.Plan, shard int) *InputScan {
-	return &InputScan{records: records, plan: plan, shard: uint32(shard), numbering: NewTaskNumbering(records, plan, shard, len(plan.SnapshotIndexes))}
+	scan := &InputScan{records: records, plan: plan, shard: uint32(shard), numbering: NewTaskNumbering(records, plan, shard, len(plan.SnapshotIndexes))}
+	scan.position.Store(&scanPosition{})
+	return scan
 }
 
 var errScanPaused = errors.New("the scan of the inputs is paused")
@@ -67,8 +77,10 @@ var errScanPaused = errors.New("the scan of the inputs is paused")
 // ScanPages visits the next pages, until visit returns false or the shard has no more.
 func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bool, error)) (hasMore bool, err error) {
 	var tasks []*jobpb.Task
-	err = s.records.ScanSnapshotFrom(ctx, getSnapshot(s.plan), s.shard, s.cursor, func(page metadata.SnapshotPage) (err error) {
+	position := *s.position.Load()
+	err = s.records.ScanSnapshot(ctx, getSnapshot(s.plan), s.shard, position.cursor, func(page metadata.SnapshotPage) (err error) {
 		s.HiddenCount += page.HiddenCount
+		position.inputCount += int64(len(page.Objects))
 		if tasks, err = BuildTasks(ctx, s.records, s.plan, page.Objects, tasks); err != nil {
 			return err
 		}
@@ -81,21 +93,26 @@ func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bo
 		if continues, err := visit(tasks); err != nil || continues || len(page.NextCursor) == 0 {
 			return err
 		}
-		s.cursor = slices.Clone(page.NextCursor)
+		position.cursor = slices.Clone(page.NextCursor)
 		return errScanPaused
 	})
-	if errors.Is(err, errScanPaused) {
-		return true, nil
+	if err != nil && !errors.Is(err, errScanPaused) {
+		return false, err
 	}
-	return false, err
+	position.isEnd = err == nil
+	s.position.Store(&position)
+	return !position.isEnd, nil
 }
 
-// CountInputs returns the number of the tasks of stage 0 whose inputs are in shard.
-func CountInputs(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, shard int) (count int64, err error) {
-	err = records.ScanSnapshot(ctx, getSnapshot(plan), uint32(shard), func(page []*metadatapb.PinnedObject) error {
-		count += int64(len(page))
-		return nil
-	})
+// CountTasks returns the number of all tasks of the scan. It reads only those after the last pause, and may run beside ScanPages.
+func (s *InputScan) CountTasks(ctx context.Context) (count int64, err error) {
+	position := s.position.Load()
+	if count = position.inputCount; !position.isEnd {
+		err = s.records.ScanSnapshot(ctx, getSnapshot(s.plan), s.shard, position.cursor, func(page metadata.SnapshotPage) error {
+			count += int64(len(page.Objects))
+			return nil
+		})
+	}
 	return count, err
 }
 

@@ -60,9 +60,11 @@ type commitBatch struct {
 	commits []commit
 }
 
+// commitQueue has its commits in batches, so that a long queue is never copied. Only the last batch may have room.
 type commitQueue struct {
-	commits                  []commit
-	byteCount, inFlightCount int
+	batches [][]commit
+	// lastBatchSize is the bytes of the last batch, and capacity its length, with which the next one is allocated.
+	lastBatchSize, capacity, inFlightCount int
 }
 
 // failTask queues the commit of a failure for a task without attempts.
@@ -88,9 +90,8 @@ func (m *machine) queueCommit(c commit) {
 	for int(c.task.shard) >= len(m.commitQueues) {
 		m.commitQueues = append(m.commitQueues, commitQueue{})
 	}
-	queue := &m.commitQueues[c.task.shard]
-	queue.commits, c.task.state = append(queue.commits, c), taskCommitting
-	queue.byteCount += c.estimateSize()
+	m.commitQueues[c.task.shard].pushCommit(c)
+	c.task.state = taskCommitting
 	m.uncommittedCount++
 	m.budget.isBacklogged = m.budget.isBacklogged || m.uncommittedCount >= m.backlogLimit
 }
@@ -114,17 +115,26 @@ func (m *machine) takeBatches() (batches []*commitBatch) {
 	return batches
 }
 
-func (q *commitQueue) isDue(acceptsPartialBatch bool) bool {
-	isFull := len(q.commits) >= maxBatchResultCount || q.byteCount >= maxBatchSize
-	return len(q.commits) > 0 && q.inFlightCount < maxBatchesInFlight && (isFull || acceptsPartialBatch)
+func (q *commitQueue) isLastBatchFull() bool {
+	return len(q.batches[len(q.batches)-1]) >= maxBatchResultCount || q.lastBatchSize >= maxBatchSize
 }
 
-func (q *commitQueue) takeCommits() (taken []commit) {
-	count, size := 0, 0
-	for ; count < min(len(q.commits), maxBatchResultCount) && size < maxBatchSize; count++ {
-		size += q.commits[count].estimateSize()
+func (q *commitQueue) pushCommit(c commit) {
+	if len(q.batches) == 0 || q.isLastBatchFull() {
+		q.batches, q.lastBatchSize = append(q.batches, make([]commit, 0, q.capacity)), 0
 	}
-	taken, q.commits, q.byteCount = q.commits[:count:count], q.commits[count:], q.byteCount-size
+	last := &q.batches[len(q.batches)-1]
+	*last = append(*last, c)
+	q.lastBatchSize, q.capacity = q.lastBatchSize+c.estimateSize(), len(*last)
+}
+
+func (q *commitQueue) isDue(acceptsPartialBatch bool) bool {
+	return len(q.batches) > 0 && q.inFlightCount < maxBatchesInFlight && (len(q.batches) > 1 || q.isLastBatchFull() || acceptsPartialBatch)
+}
+
+func (q *commitQueue) takeCommits() []commit {
+	taken := q.batches[0]
+	q.batches = slices.Delete(q.batches, 0, 1)
 	return taken
 }
 

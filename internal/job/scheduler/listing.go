@@ -41,7 +41,11 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	if err != nil {
 		return err
 	}
-	go r.countInputsAfterPause(ctx, source)
+	scans := make([]table.Scan, len(r.initial.Plan.SnapshotIndexes))
+	for shard := range scans {
+		scans[shard] = source.NewScan(shard)
+	}
+	go r.countInputsAfterPause(ctx, scans)
 	record, err := r.prepareEnvironment()
 	if err != nil {
 		return err
@@ -75,10 +79,10 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 		})
 	}
 	group, groupContext := errgroup.WithContext(ctx)
-	for shard := range plan.SnapshotIndexes {
+	for shard, scan := range scans {
 		group.Go(func() error {
 			pageStart := time.Now()
-			return r.listStream(groupContext, source.NewScan(shard), func(tasks []*jobpb.Task) (bool, error) {
+			return r.listStream(groupContext, scan, func(tasks []*jobpb.Task) (bool, error) {
 				r.timeline.recordShard("list", shard, pageStart, len(tasks))
 				defer func() { pageStart = time.Now() }()
 				return addPage(tasks)
@@ -116,7 +120,7 @@ func (r *runner) listStream(ctx context.Context, scan table.Scan, addPage func([
 }
 
 // countInputsAfterPause gives the status the input count of a job whose listing has paused.
-func (r *runner) countInputsAfterPause(ctx context.Context, source table.Source) {
+func (r *runner) countInputsAfterPause(ctx context.Context, scans []table.Scan) {
 	select {
 	case <-r.paused:
 	case <-ctx.Done():
@@ -125,10 +129,10 @@ func (r *runner) countInputsAfterPause(ctx context.Context, source table.Source)
 	var total atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(maxScanCount / 4)
-	for shard := range r.initial.Plan.SnapshotIndexes {
+	for _, scan := range scans {
 		group.Go(func() error {
 			return runWithPermit(ctx, r.memory.scans, func() error {
-				count, err := source.CountTasks(ctx, shard)
+				count, err := scan.CountTasks(ctx)
 				total.Add(count)
 				return err
 			})

@@ -17,7 +17,6 @@ import (
 // the same tasks in the same order. A task that cannot run has its failure set.
 type Source interface {
 	NewScan(stream int) Scan
-	CountTasks(ctx context.Context, stream int) (int64, error)
 }
 
 // Scan holds no page between calls of ScanPages.
@@ -25,6 +24,8 @@ type Scan interface {
 	// ScanPages visits the next pages, until visit returns false or the stream has no more.
 	// The tasks are valid only during the call.
 	ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bool, error)) (hasMore bool, err error)
+	// CountTasks returns the scan's share of the number of all tasks, visited or not. It may run beside ScanPages.
+	CountTasks(ctx context.Context) (int64, error)
 	// GetHiddenCount returns the scan's share of the objects that globs leave out because of a leading dot.
 	GetHiddenCount() int64
 }
@@ -44,10 +45,6 @@ type listingSource struct {
 
 func (s listingSource) NewScan(stream int) Scan {
 	return listingScan{jobplan.NewInputScan(s.records, s.plan, stream)}
-}
-
-func (s listingSource) CountTasks(ctx context.Context, stream int) (int64, error) {
-	return jobplan.CountInputs(ctx, s.records, s.plan, stream)
 }
 
 type listingScan struct{ *jobplan.InputScan }

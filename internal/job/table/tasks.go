@@ -112,19 +112,11 @@ func (s *tableSource) listSnapshot(ctx context.Context) error {
 	snapshot := &metadata.Snapshot{ID: s.plan.SnapshotId, Indexes: s.plan.SnapshotIndexes}
 	group, ctx := errgroup.WithContext(ctx)
 	for shard := range uint32(len(snapshot.Indexes)) {
-		group.Go(func() error { return s.objects.Metadata.ScanSnapshotFrom(ctx, snapshot, shard, nil, addPage) })
+		group.Go(func() error { return s.objects.Metadata.ScanSnapshot(ctx, snapshot, shard, nil, addPage) })
 	}
 	err := group.Wait()
 	slices.Sort(s.listed)
 	return err
-}
-
-// CountTasks attributes all tasks to the first stream.
-func (s *tableSource) CountTasks(_ context.Context, stream int) (int64, error) {
-	if stream > 0 {
-		return 0, nil
-	}
-	return int64(s.taskCount), nil
 }
 
 func (s *tableSource) NewScan(stream int) Scan {
@@ -138,6 +130,14 @@ type tableScan struct {
 	numbering *jobplan.TaskNumbering
 	// next is the number of the next task.
 	next int
+}
+
+// CountTasks attributes all tasks to the first stream.
+func (s *tableScan) CountTasks(context.Context) (int64, error) {
+	if s.stream > 0 {
+		return 0, nil
+	}
+	return int64(s.taskCount), nil
 }
 
 func (s *tableScan) GetHiddenCount() int64 {
