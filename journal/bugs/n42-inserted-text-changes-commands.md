@@ -20,5 +20,10 @@ New seeds of the generator found `case` in a substring's offset, and a lost `PIP
 
 Each expression of `for ((...))` is wrapped in `$((...))`, which makes its error fatal. Those with a substitution were left out, because a generated command had crashed bash 5.2.
 Valgrind shows the cause: an access before the parser's stack of delimiters, only if the loop is itself within a substitution and its header has `$(` inside quotes, `${`, `$(` or `$((`.
-`x=$(for ((n="$(echo 0)"; n<1; n++)); do :; done)` has it without any inserted text. So such a loop gets `$[...]`, which is clean, and all others `$((...))`.
-`$[...]` everywhere would fail `$(echo ])`, since bash counts its brackets. A flag that is tested after the loop would have to restore `$?` and `PIPESTATUS`.
+`x=$(for ((n="$(echo 0)"; n<1; n++)); do :; done)` has it without any inserted text. `$[...]` is clean there.
+
+My first fix used it only within substitutions, since bash counts its brackets and so fails `$(echo ])`. A comparison of 960 commands with plain bash then showed a wrong answer: with a `case` in the substitution,
+bash takes `$((...))` for a command substitution, and the value is 0. Now every expression with a substitution gets `$[...]`, whose one defect is an explicit failure.
+A flag that is tested after the loop would have to restore `$?` and `PIPESTATUS`.
+
+The command `((sum += 08))` had the same fault, and left a wrong sum. It is wrapped in the same way, unless it is tested.

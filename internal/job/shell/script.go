@@ -82,8 +82,6 @@ type scriptBuilder struct {
 	// arithmeticDepth counts the arithmetic expressions around the current statement. There, bash 5.2 takes
 	// the unbalanced parenthesis of a case pattern for the end of a command substitution.
 	arithmeticDepth int
-	// substitutionDepth counts the command and process substitutions around it.
-	substitutionDepth int
 	// listedJobDepth counts the background jobs around it that jobs may print. There, an inserted if or case would add lines.
 	listedJobDepth int
 	// pipelinePositions has the index and the stage count of each program that its own subshell checks.
@@ -434,9 +432,11 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 		b.addList(command.Do, loopBody)
 	case *syntax.ForClause:
 		if header, isArithmetic := command.Loop.(*syntax.CStyleLoop); isArithmetic {
-			b.addLoopHeader(header, at)
+			b.addArithmetic(at, header.Init, header.Cond, header.Post)
 		}
 		b.addList(command.Do, loopBody)
+	case *syntax.ArithmCmd:
+		b.addArithmetic(at, command.X)
 	case *syntax.CaseClause:
 		for _, item := range command.Items {
 			if item.Op == syntax.Break {
@@ -461,20 +461,20 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 	b.addSubstitutions(stage, at)
 }
 
-// addLoopHeader makes an error in the header an expansion error. Bash would only end the loop, with a status that its
-// body may have too. That error skips the following statements, so a command that may handle the status keeps it.
-func (b *scriptBuilder) addLoopHeader(header *syntax.CStyleLoop, at position) {
+// addArithmetic makes an error in ((...)) or in a loop's header an expansion error. Bash would only return 1, as for the
+// value 0 or from the loop's body. That error skips the following statements, so a command that may handle the status keeps it.
+func (b *scriptBuilder) addArithmetic(at position, expressions ...syntax.ArithmExpr) {
 	if at.tested == alwaysTested || b.disablesErrexit {
 		return
 	}
-	for _, expression := range []syntax.ArithmExpr{header.Init, header.Cond, header.Post} {
+	for _, expression := range expressions {
 		if expression == nil {
 			continue
 		}
 		prefix, suffix := "$(( ", " ))"
-		// Bash 5.2 corrupts its heap when, within a substitution, it parses a header that has $( inside $((.
-		// The older form avoids that, but an unquoted bracket without its pair is an expansion error there.
-		if b.substitutionDepth > 0 && hasSubstitution(expression) {
+		// With a substitution inside $((, bash 5.2 can corrupt its heap, or run the expression as a command. In the older
+		// form, only an unquoted bracket without its pair is a problem, and that is an expansion error.
+		if hasSubstitution(expression) {
 			prefix, suffix = "$[ ", " ]"
 		}
 		b.insert(expression.Pos().Offset(), prefix)
@@ -496,8 +496,6 @@ func (b *scriptBuilder) formatFunctionBody(function *syntax.FuncDecl) (prefix, s
 }
 
 func (b *scriptBuilder) addSubstitutions(stage *syntax.Stmt, at position) {
-	b.substitutionDepth++
-	defer func() { b.substitutionDepth-- }()
 	for _, substitution := range findNodes[*syntax.ProcSubst](stage) {
 		if isFileRead(substitution.Stmts) {
 			b.addFileRead(substitution.Stmts, untested)
@@ -554,7 +552,7 @@ func (b *scriptBuilder) addFileRead(statements []*syntax.Stmt, tested string) {
 func findArithmetic(stage *syntax.Stmt) []syntax.Node {
 	return findMatches(stage, func(node syntax.Node) bool {
 		switch node := node.(type) {
-		case *syntax.ArithmExp, *syntax.CStyleLoop:
+		case *syntax.ArithmExp, *syntax.ArithmCmd, *syntax.CStyleLoop:
 			return true
 		case *syntax.ParamExp:
 			return node.Slice != nil

@@ -75,8 +75,30 @@ func TestErrorInALoopHeaderWithASubstitutionFails(t *testing.T) {
 	runRuleCases(t, append(cases,
 		ruleCase{"for ((i=0; i<$(true); i++)); do :; done; echo end", "status 1"},
 		ruleCase{"for ((i=0; i<`echo 08`; i++)); do :; done; echo end", "status 1"},
-		ruleCase{"for ((i=0; i<$(echo ] | wc -l); i++)); do echo $i; done", ""},
+		ruleCase{"for ((i=0; i<$(echo ']' | wc -l); i++)); do echo $i; done", ""},
+		ruleCase{"for ((i=0; i<$(echo ] | wc -l); i++)); do echo $i; done", "status 1"},
 		ruleCase{"for ((i=$(echo 08); ;)); do :; done 2>/dev/null || echo invalid", ""}))
+}
+
+func TestErrorInAnArithmeticCommandFails(t *testing.T) {
+	var cases []ruleCase
+	for _, command := range []string{
+		"n=VALUE; ((sum += n)); echo $sum", "((sum = VALUE))", "for n in 1 VALUE; do ((sum += $n)); done; echo $sum",
+		"((n = $(echo VALUE | cat))); echo $n", "f() { ((sum += $1)); }; f VALUE; echo $sum", "((VALUE > 1)) && echo large",
+		`echo "$( ((n = "$(echo VALUE)" + 1)); echo $n)"`, "echo VALUE | { read -r n; ((n--)); echo $n; }", "((VALUE)) | cat",
+		"set -x; ((n = VALUE)) 2>/dev/null; echo $? ${PIPESTATUS[@]}", "((VALUE)) & wait",
+		"((n = $(case a in a) echo VALUE;; esac))); echo $n", "((n = $(f() { echo VALUE; }; f))); echo $n",
+	} {
+		cases = append(cases, ruleCase{strings.ReplaceAll(command, "VALUE", "08"), "status 1"},
+			ruleCase{strings.ReplaceAll(command, "VALUE", "8"), ""})
+	}
+	for _, key := range []string{`"a b"`, `"'"`, `'"'`, "']'", "'['", "'$n'", "@", `'\'`} {
+		cases = append(cases, ruleCase{"declare -A a; k=" + key + "; ((a[$k]++)); ((a[$k] += 2)); declare -p a", ""})
+	}
+	runRuleCases(t, append(cases,
+		ruleCase{"n=0; ((n++)); echo $? $n; ((n -= 5)); echo $? $n; e=; (($e)); echo $?; ((n = 1 << 63)); echo $? $n", ""},
+		ruleCase{"((\n(n = 1),\nm = n ? 2 : 3\n)); ((!n)) && echo a; echo $n $m", ""},
+		ruleCase{"((08)) 2>/dev/null || echo invalid; if ((1.5)); then :; fi; set +e; ((08)); echo $?", ""}))
 }
 
 func TestPipefailAndTestsHideNoReadError(t *testing.T) {
