@@ -105,12 +105,15 @@ func (e *Execution) waitForProcesses() error {
 		}
 		isCheckDue := !time.Now().Before(e.watchdog.nextCheck)
 		var isEmpty bool
-		if hasEnded || e.hasNewProcesses || isCheckDue {
+		// A stream has a round for each chunk, and wait4 takes a lock of the whole kernel.
+		if hasEnded || isCheckDue || e.hasUnreadEvents || e.hasNewProcesses && len(e.streams) == 0 {
 			isEmpty, err = e.collectStatuses()
 		}
 		if len(e.streams) > 0 {
 			e.advanceStreams(isCheckDue)
 			isEmpty = len(e.streams) == 0 && (isEmpty || len(e.processes) == 0)
+			// The last process may have ended before the last stream.
+			e.hasUnreadEvents = e.hasUnreadEvents || e.hasNewProcesses && len(e.streams) == 0
 		}
 		// Residents outlast the task, so its end does not spare them a check.
 		if isCheckDue && err == nil && (!isEmpty || e.isProvisional) {
@@ -144,8 +147,10 @@ func (e *Execution) servePipes(awaited int, timeout time.Duration) (isReadable b
 	copy(descriptors[:], polled) // The sockets may not have fitted.
 	e.finishDelegatedCalls(polled[pipeCount+len(e.streams):])
 	e.handleStreamPolls(descriptors[pipeCount:])
-	if descriptors[4].Revents != 0 && !e.hasNewProcesses {
-		e.events.notifier.Clear() // An earlier task has left it readable.
+	if descriptors[4].Revents != 0 {
+		if e.hasUnreadEvents = e.hasNewProcesses; !e.hasNewProcesses {
+			e.events.notifier.Clear() // An earlier task has left it readable.
+		}
 	}
 	if descriptors[1].Revents != 0 {
 		err = e.readStdout()
