@@ -42,7 +42,7 @@ type fileReader struct {
 
 // openFileReader returns errDeclined for a file that decompression, which may be nil, neither decodes nor copies.
 func (e *execution) openFileReader(path string, decompression *filter.Decompression) (*fileReader, error) {
-	descriptor, err := e.OpenTaskFile(path, unix.O_RDONLY|unix.O_NONBLOCK)
+	descriptor, err := e.OpenStreamedFile(path)
 	if err != nil {
 		return nil, err
 	}

@@ -102,7 +102,7 @@ func (e *execution) addStreamStage(s *pipelineStream, stage stage) bool {
 
 // runStream runs a pipeline that starts with s, and sets e.exits.
 func (e *execution) runStream(s *pipelineStream, stages []stage) (err error) {
-	if err := e.PrepareProcesses(); err != nil {
+	if err := e.PrepareOutputPipes(); err != nil {
 		return err
 	}
 	e.exits = e.exits[:0]

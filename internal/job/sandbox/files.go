@@ -93,6 +93,16 @@ func (m *Manager) placeInputs(directory string, files []File) error {
 	return m.placeTree(directory, files, 0o444, time.Time{})
 }
 
+// emptyLayers undoes placeInputs, and keeps the layers for the next call. Removing a directory frees a block, for which
+// ext4 without a journal waits in the disk's queue if it is mounted with discard.
+func emptyLayers(directory string) error {
+	layers, err := listPath(directory)
+	for _, layer := range layers {
+		err = errors.Join(err, removeContents(filepath.Join(directory, layer)))
+	}
+	return err
+}
+
 // checkTreeNames returns a failure with clashCode if two of the files' paths clash, or another one if the kernel would refuse a path.
 func checkTreeNames(files []File, clashCode api.TaskErrorCode) *api.TaskError {
 	isDirectory := make(map[string]bool, len(files))
@@ -132,7 +142,7 @@ func createDirectories(root, relativePath string) error {
 	return nil
 }
 
-// placeTree fills an empty directory for mountPrivateView. files have passed checkTreeNames.
+// placeTree fills a directory that is empty, or has empty layers, for mountPrivateView. files have passed checkTreeNames.
 // Unless defaultTime is zero, each file gets its own modification time, or else that one.
 func (m *Manager) placeTree(directory string, files []File, mode os.FileMode, defaultTime time.Time) error {
 	err := createDirectories(directory, visibleLayer)
@@ -163,6 +173,15 @@ func (m *Manager) placeTree(directory string, files []File, mode os.FileMode, de
 		}
 	}
 	return nil
+}
+
+// openFirstFile opens the content of the first file that placeTree has put in directory.
+func openFirstFile(directory, name string) (int, error) {
+	descriptor, err := openForReading(filepath.Join(directory, dataLayer, "0"))
+	if errors.Is(err, unix.ENOENT) {
+		return openForReading(filepath.Join(directory, visibleLayer, name))
+	}
+	return descriptor, err
 }
 
 // createMetacopy creates a sparse file with the attributes of dataPath, an entry of dataLayer from which the overlay reads its content.

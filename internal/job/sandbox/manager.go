@@ -179,7 +179,8 @@ func (m *Manager) runTrialTask() (err error) {
 	if err = m.checkLinkedInput(ctx, sandbox); err != nil && m.usesMetacopy {
 		m.config.Logger.Info("overlayfs gives tasks no private inodes, which needs Linux 6.16, so the ctime of their inputs can change", "cause", err)
 		m.usesMetacopy = false
-		err = m.checkLinkedInput(ctx, sandbox)
+		// The dataLayer of the first attempt would select the mount options again.
+		err = errors.Join(removeContents(filepath.Join(sandbox.directory, inputDirectory)), m.checkLinkedInput(ctx, sandbox))
 	}
 	if err != nil {
 		return err

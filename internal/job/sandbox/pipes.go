@@ -26,7 +26,7 @@ func newIovec(buffer []byte) unix.Iovec {
 // GetNullDevice returns a descriptor of /dev/null.
 func (r *Runner) GetNullDevice() int { return r.nullDevice }
 
-// GetOutputPipes returns the write ends of the task's stdout and stderr. It follows PrepareProcesses.
+// GetOutputPipes returns the write ends of the task's stdout and stderr. It follows PrepareOutputPipes.
 func (e *Execution) GetOutputPipes() (stdout, stderr int) { return e.stdoutPipe[1], e.stderrPipe[1] }
 
 // WriteStdout adds to the task's stdout, while no process runs. It voids the execution beyond MaxProvisionalOutputBytes.
@@ -75,13 +75,18 @@ func (e *Execution) GetUnfedSize() int { return len(e.feeder.data) }
 
 // PrepareProcesses provides what only a task with a process needs.
 func (e *Execution) PrepareProcesses() error {
+	if err := e.inputs.present(e.request); err != nil {
+		return fmt.Errorf("present input: %w", err)
+	}
+	return e.PrepareOutputPipes()
+}
+
+// PrepareOutputPipes is the part of PrepareProcesses that a stream needs.
+func (e *Execution) PrepareOutputPipes() error {
 	if e.hasOpenPipes {
 		return nil
 	}
 	e.hasOpenPipes = true
-	if err := e.inputs.present(e.request); err != nil {
-		return fmt.Errorf("present input: %w", err)
-	}
 	return e.openPipes()
 }
 

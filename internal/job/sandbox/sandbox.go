@@ -195,7 +195,7 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		task.Input, task.Sidecars = &files[0], files[1:]
 		if request.Files = inlineFiles(files); request.Files == nil {
 			directory := filepath.Join(s.directory, inputDirectory)
-			defer func() { err = errors.Join(err, removeContents(directory)) }()
+			defer func() { err = errors.Join(err, emptyLayers(directory)) }()
 			if err := s.manager.placeInputs(directory, files); err != nil {
 				return nil, err
 			}

@@ -73,7 +73,7 @@ func (e *Execution) AllowsStreams() bool {
 func (e *Execution) ObservesStdin() bool { return e.request.ObservesStdin }
 
 // StartStream makes Wait write the producer's output to a descriptor, which must not block, and close that.
-// process may be nil. It follows PrepareProcesses.
+// process may be nil. It follows PrepareOutputPipes.
 func (e *Execution) StartStream(producer Producer, output int, process *trace.Suspension) {
 	if e.watchdog.streamStartCPUTime == 0 {
 		e.watchdog.streamStartCPUTime = getCPUTime(unix.RUSAGE_THREAD)

@@ -148,6 +148,32 @@ func TestStreamReplacesTheProgramAndTheCheck(t *testing.T) {
 	}
 }
 
+func TestStreamReadsItsOwnInputAmongTheFilesOnDisk(t *testing.T) {
+	t.Parallel()
+	for _, disableMetacopy := range []bool{false, true} {
+		f := newFixture(t, Config{disableMetacopy: disableMetacopy})
+		s, lineCount := f.newStreamSandbox(Spec{}), 60_000
+		newFile := func(name string, isStored bool) File {
+			lineCount++
+			data := compressBytes(generateReads(uint64(lineCount), lineCount))
+			if isStored {
+				return File{Name: name, Path: f.writeBlob(data)}
+			}
+			return File{Name: name, Data: data}
+		}
+		for _, isStored := range []bool{true, false, true} {
+			for _, command := range []string{"zcat | wc -l", "zcat | sed -n '$='"} {
+				sidecar, input := newFile("0", true), newFile("a.gz", isStored)
+				s.requireTaskOutput(Task{Command: command, Input: &input, Sidecars: []File{sidecar}}, formatLine(lineCount))
+			}
+			row := Task{Command: "zcat /input/reads/a.gz | wc -l", RowFiles: []File{newFile("reads/a.gz", isStored)}}
+			s.requireTaskOutput(row, formatLine(lineCount))
+			s.requireTaskOutput(f.newDiskTask("ls -A /input", []byte("text")), "a.gz\n")
+			s.requireTaskOutput(Task{Command: "ls -A /input", InputTree: []File{{Name: "b", Data: []byte("text")}}}, "b\n")
+		}
+	}
+}
+
 func TestStreamThatStopsEarlyReportsOnlyWhatItHasRead(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})

@@ -78,6 +78,19 @@ func (e *Execution) OpenTaskFile(path string, flags int) (int, error) {
 	return -1, unix.EXDEV
 }
 
+// OpenStreamedFile is OpenTaskFile for reading, where no process gets the descriptor. It opens an input on disk without
+// mounting that, since each unmount waits for two RCU grace periods of the whole machine.
+func (e *Execution) OpenStreamedFile(path string) (descriptor int, err error) {
+	if path != e.Input.Path || e.Input.Pipe >= 0 || len(e.request.Files) > 0 || e.inputs.isPresented {
+		return e.OpenTaskFile(path, unix.O_RDONLY|unix.O_NONBLOCK)
+	}
+	err = runPrivileged(func() (err error) {
+		descriptor, err = openFirstFile(linkedInputPath, string(e.request.InputName))
+		return err
+	})
+	return descriptor, err
+}
+
 // OpenInputFile returns a new descriptor of Input.Path. It follows PrepareProcesses.
 func (e *Execution) OpenInputFile() (int, error) { return openForReading(e.Input.Path) }
 
