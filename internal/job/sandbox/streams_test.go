@@ -47,7 +47,8 @@ var streamedCommands = []string{
 
 	`echo $(($(zcat | wc -l) / 4))`, "set +e; zcat | grep -c absent; echo ${PIPESTATUS[@]}", "trap : EXIT; zcat | md5sum - >sum; cat sum",
 	`{ printf first; zcat "$MOBULA_INPUT_FILE"; seq 30000; zcat; printf last; } | sha256sum`, "zcat | { sleep 0.02; wc -c; wc -l; }",
-	"set +e; zcat | { sleep 0.02; exec wc -l; } | true; echo ${PIPESTATUS[@]}", "zcat | { read -r; grep -vc A; }", "zcat | sed 1d | wc -l",
+	"set +e; zcat | { until read -t 0 <&1; do sleep 0.02; done; exec wc -l; } | true; echo ${PIPESTATUS[@]}",
+	"zcat | { read -r; grep -vc A; }", "zcat | sed 1d | wc -l",
 	"if zcat | grep -c A >/dev/null; then echo found; fi",
 
 	"zcat | sort", "zcat -f | sort -ru | cksum", "zcat | sort -tG -k2,2 -k1,1r >sorted; cksum sorted",
