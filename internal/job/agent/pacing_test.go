@@ -36,6 +36,19 @@ func TestSmallJobKeepsOneSandboxOnACrowdedNode(t *testing.T) {
 	})
 }
 
+func TestLongFirstTaskDoesNotEndThePacing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		j := (&Agent{ctx: t.Context(), jobs: map[string]*jobState{}}).addJob(&jobpb.Plan{})
+		j.responseTimer.Stop()
+		time.Sleep(shortTaskDuration)
+		j.recordDuration(shortTaskDuration)
+		require.True(t, j.isPaced())
+		time.Sleep(shortTaskMemory)
+		j.recordDuration(shortTaskDuration)
+		require.False(t, j.isPaced())
+	})
+}
+
 func TestLaunchSlotLastsWhileTheTaskMayOnlyHaveWaited(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		j := &jobState{}

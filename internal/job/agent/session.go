@@ -222,6 +222,7 @@ func (j *jobState) reportOutcome(t *attempt) {
 
 func (a *Agent) addJob(plan *jobpb.Plan) *jobState {
 	j := &jobState{plan: plan, detached: map[string]*attempt{}, workerStages: newWorkerStages(plan)}
+	j.lastShortTaskEnd = time.Now() // The largest inputs come first, so the first durations must not end the pacing.
 	j.ctx, j.cancel = context.WithCancel(a.ctx)
 	j.responseTimer = time.AfterFunc(heartbeatInterval, func() {
 		a.mutex.Lock()
