@@ -168,6 +168,33 @@ func TestReaderEqualsTheLibrary(t *testing.T) {
 	}
 }
 
+func TestEmptyFixedBlocksAreSkipped(t *testing.T) {
+	// Each ends at a byte's boundary: four empty blocks, and an empty last one.
+	const emptyBlocks, lastBlock = "\x02\x08\x20\x80\x00", "\x03\x00"
+	var content []byte
+	var deflated bytes.Buffer
+	writer, _ := flate.NewWriter(&deflated, flate.BestCompression)
+	for _, size := range []int{0, 9, 300, 9, 9, 300} {
+		data := generateData(rand.New(rand.NewPCG(uint64(len(content)), 0)), size)
+		_, _ = writer.Write(data)
+		require.NoError(t, writer.Flush())
+		deflated.WriteString(emptyBlocks)
+		content = append(content, data...)
+	}
+	frame, reader := compressBytes(content, gzip.NoCompression, gzip.Header{}), new(Reader)
+	input := slices.Concat(frame[:headerBytes], deflated.Bytes(), []byte(lastBlock), frame[len(frame)-trailerBytes:])
+	output, err := readAll(reader, input, len(input))
+	require.NoError(t, err)
+	require.Equal(t, content, output)
+	for index := range input {
+		_, err := readAll(reader, input[:index], 1+index%9)
+		require.ErrorIs(t, err, io.ErrUnexpectedEOF, index)
+		damaged := slices.Clone(input)
+		damaged[index] ^= 1 << (index % 8)
+		requireLibraryResult(t, reader, damaged, 1+index%9)
+	}
+}
+
 func TestMatchMayNotReachAnEarlierMember(t *testing.T) {
 	data := generateData(rand.New(rand.NewPCG(9, 0)), 3000)
 	first := compressBytes(data, gzip.BestCompression, gzip.Header{})

@@ -15,6 +15,8 @@ const (
 	storedBlock, fixedBlock, dynamicBlock = 0, 1, 2
 	// noBlock is the state before the header of a block.
 	noBlock = -1
+	// fixedEndBits zeros are the code of endSymbol in a fixedBlock.
+	fixedEndBits = 7
 )
 
 // inflater decodes one DEFLATE stream, and can stop after any symbol.
@@ -72,6 +74,12 @@ func (d *inflater) readBlockHeader() bool {
 		d.alignToByte()
 		return size^complement == 0xffff
 	case fixedBlock:
+		// Some compressors end each member with an empty block, which needs no tables.
+		if d.buffer&(1<<fixedEndBits-1) == 0 {
+			d.takeBits(fixedEndBits)
+			d.blockType = noBlock
+			return true
+		}
 		d.hasFixedCodes = d.hasFixedCodes || d.buildCodes(fixedLengths, literalSymbolCount)
 		return true
 	case dynamicBlock:
