@@ -6,6 +6,7 @@ package rpc
 import (
 	"encoding/binary"
 	"fmt"
+	"io"
 
 	"github.com/klauspost/compress/s2"
 
@@ -44,7 +45,12 @@ func compressFrame(frame []byte) []byte {
 	return append(frame[:frameHeaderSize], block...)
 }
 
-func decompressPayload(block []byte) ([]byte, error) {
+func readCompressedPayload(source io.Reader, blockSize int) ([]byte, error) {
+	block := allocateBuffer(blockSize)
+	defer releaseBuffer(block)
+	if _, err := io.ReadFull(source, block); err != nil {
+		return nil, err
+	}
 	if size, err := s2.DecodedLen(block); err == nil && size > maxCompressibleSize {
 		return nil, fmt.Errorf("compressed frame of %d bytes exceeds the limit of %d", size, maxCompressibleSize)
 	}

@@ -91,10 +91,14 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 		return frameHeader{}, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, MaxMessageSize)
 	}
 	callID := binary.LittleEndian.Uint64(r.header[14:])
-	payload, buffer := allocatePayload(callID, size)
-	_, err := io.ReadFull(r.source, payload)
-	if err == nil && size != sizeField {
-		payload, err = decompressPayload(payload)
+	var payload []byte
+	var buffer *chunkpool.Buffer
+	var err error
+	if size == sizeField {
+		payload, buffer = allocatePayload(callID, size)
+		_, err = io.ReadFull(r.source, payload)
+	} else {
+		payload, err = readCompressedPayload(r.source, int(size))
 	}
 	return frameHeader{
 		kind:    frameKind(r.header[4]),
