@@ -18,6 +18,8 @@ const (
 	sessionTimeout = 2 * time.Second
 	// sessionIdleTimeout ends an unused session long before its agent forgets it.
 	sessionIdleTimeout = 5 * time.Second
+	// settlementDelay is the least time before a request that only releases retained results.
+	settlementDelay = 500 * time.Millisecond
 	// probeInterval separates the empty requests that test a node after its session failed.
 	probeInterval = 500 * time.Millisecond
 	// initialWindowPerSlot sizes a node's window until its agent reports one.
@@ -380,7 +382,7 @@ func (m *machine) tick() {
 			if n.isLive && silence >= probeInterval && m.cancellation == nil {
 				m.markDirty(n)
 			}
-		case len(n.settledAttempts) > 0:
+		case len(n.settledAttempts) > 0 && silence >= settlementDelay:
 			m.markDirty(n)
 			n.request.RevokedAttempts, n.settledAttempts = append(n.request.RevokedAttempts, n.settledAttempts...), nil
 		case n.session != 0 && len(n.attempts)+n.retainedCount == 0 && silence > sessionIdleTimeout:
