@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -102,6 +104,36 @@ func TestLinkRenamesTheStagedObject(t *testing.T) {
 		require.Equal(t, string(makeKey(tableObject, testBucketID, "a")), ownerKey)
 	}
 	require.Equal(t, metadatapb.Code_CODE_OK, s.putKey("a"))
+}
+
+func TestLinkedFilesKeepTheirKeysAsNoncurrentVersions(t *testing.T) {
+	s := newReservationScenario(t)
+	for _, versioning := range []clusterpb.Versioning{
+		clusterpb.Versioning_VERSIONING_NEVER_ENABLED, clusterpb.Versioning_VERSIONING_ENABLED, clusterpb.Versioning_VERSIONING_ENABLED,
+	} {
+		s.putKey(stagingPrefix + "a")
+		s.putKey(stagingPrefix + "b")
+		batch := newFileBatch("a", "b")
+		batch.JobId = fmt.Sprint("job-", s.index)
+		require.Nil(t, s.reserveFiles(batch))
+		require.Nil(t, s.applyOperation(&metadatapb.Mutation{
+			Bucket:    &metadatapb.BucketRef{Id: testBucketID, Generation: 1, Versioning: versioning},
+			Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: batch.encodeFiles()},
+		}))
+	}
+	var keys []string
+	for rowKey, value := range s.dumpRows(tableHistory, tableHistory) {
+		keys = append(keys, decodeRow[metadatapb.Object](&s.machine.rowReader, []byte(rowKey), []byte(value)).Key)
+	}
+	require.ElementsMatch(t, []string{"a", "a", "b", "b"}, keys)
+}
+
+func TestMalformedFileLeavesTheOthersOfItsBatchValid(t *testing.T) {
+	s, batch := newReservationScenario(t, "a", "b"), newFileBatch("a", "b").encodeFiles()
+	batch.Files[0] = batch.Files[0][:len(batch.Files[0])-1]
+	outcome := s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: batch}})
+	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_INVALID, metadatapb.Code_CODE_OK}, outcome.ResultCodes)
+	require.Nil(t, s.linkFiles("b"))
 }
 
 func TestHoldQueuesBehindAReservation(t *testing.T) {
