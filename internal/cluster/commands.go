@@ -128,6 +128,9 @@ func registerNode(m *Map, request *clusterpb.Node) ([]*clusterpb.Row, error) {
 	node := proto.CloneOf(request)
 	node.Id = uint32(id)
 	copyOperatorFields(node, existing)
+	if start := existing.GetAuditStartUnixMs(); start != 0 && start != node.AuditStartUnixMs {
+		node.AuditReplacedUnixMs = max(node.AuditReplacedUnixMs, node.AuditStartUnixMs)
+	}
 	return []*clusterpb.Row{newNodeRow(node)}, nil
 }
 
@@ -135,6 +138,7 @@ func registerNode(m *Map, request *clusterpb.Node) ([]*clusterpb.Row, error) {
 func copyOperatorFields(destination, source *clusterpb.Node) {
 	destination.State, destination.Cordoned = source.GetState(), source.GetCordoned()
 	destination.MaintenanceUntilUnixMs = source.GetMaintenanceUntilUnixMs()
+	destination.AuditReplacedUnixMs = source.GetAuditReplacedUnixMs()
 }
 
 func (m *Map) hasReplica(id rpc.NodeID) bool {

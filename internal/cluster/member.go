@@ -39,6 +39,8 @@ type MemberConfig struct {
 	TopologyPath string
 	// KnownMapPath, if set, is the file in which a gateway saves the rows that amend a restored backup.
 	KnownMapPath string
+	// AuditStartUnixMs identifies a gateway's audit log.
+	AuditStartUnixMs int64
 	// Seeds are further nodes that can tell that location.
 	Seeds []MetadataNode
 	// DisableWarming opens no connection to a storage node in advance. It lets 1,000 members fit in one test process.
@@ -112,7 +114,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 	peer := config.Transport.Self()
 	self := &clusterpb.Node{
 		Id: uint32(peer.ID), Name: peer.Name, Site: peer.Site, Address: config.Address, Version: config.Version,
-		Rack: config.Rack, NewestVersion: format.Current,
+		Rack: config.Rack, NewestVersion: format.Current, AuditStartUnixMs: config.AuditStartUnixMs,
 		Roles:          slices.Compact(slices.Sorted(slices.Values(config.Roles))),
 		TaskMillicores: config.TaskMillicores, TaskMemoryBytes: config.TaskMemoryBytes, TaskDiskBytes: config.TaskDiskBytes,
 	}

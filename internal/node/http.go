@@ -103,6 +103,18 @@ func (n *Node) startGateway() error {
 	return nil
 }
 
+// loadAuditStartTime returns 0 unless the node is a gateway.
+func (n *Node) loadAuditStartTime() (unixMs int64) {
+	if !n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
+		return 0
+	}
+	unixMs, err := audit.LoadStartTime(n.getDataPath(auditDirectoryName))
+	if err != nil {
+		n.logger.Error("the start of the audit log is not saved, so the next start reports a replaced log", "error", err)
+	}
+	return unixMs
+}
+
 func (n *Node) startMonitor() (*monitor.Monitor, error) {
 	traffic := new(monitor.Traffic)
 	ctx, cancel := context.WithCancel(context.Background())

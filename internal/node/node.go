@@ -205,7 +205,8 @@ func (n *Node) createMember() error {
 		Cluster: n.clusterConfig, Transport: n.transport, Address: address, Roles: n.config.Roles, Logger: n.logger,
 		TopologyPath: n.getDataPath(topologyFileName), KnownMapPath: n.getDataPath(knownMapFileName),
 		Seeds: n.config.Seeds, Keyring: keyring, Version: version.GetBuild().Version, Rack: n.config.Rack,
-		TaskMillicores: n.taskResources.Millicores, TaskMemoryBytes: n.taskResources.MemoryBytes, TaskDiskBytes: n.taskResources.DiskBytes,
+		AuditStartUnixMs: n.loadAuditStartTime(),
+		TaskMillicores:   n.taskResources.Millicores, TaskMemoryBytes: n.taskResources.MemoryBytes, TaskDiskBytes: n.taskResources.DiskBytes,
 	})
 	if err != nil {
 		return err

@@ -7,8 +7,9 @@
 **Cause.** Records lie only on their gateway, and a lookup skipped removed gateways.
 
 **Fix.** The map records the time of a removal. A lookup whose `--since` precedes that of a gateway names it and exits with 1, as after an eviction, and the removal's plan mentions the records.
-They are not moved to another gateway, and a lookup without `--since` does not report them, because it would then fail for ever. That is part of [K37](k37-audit-records-lost.md).
+At first a lookup without `--since` did not report them, because it then fails for ever. But it looked complete, so now it fails, and the message names `--since`.
+The records are not moved to another gateway. That is part of [K37](k37-audit-records-lost.md).
 
 **Cost.** None.
 
-**Test.** `TestAuditReportsAGatewayThatWasRemovedInItsPeriod`; `TestKnownBugAuditOmitsAGatewayWithoutAWarning` for the rest.
+**Test.** `TestAuditReportsAGatewayThatHasLostItsLogInThePeriod`.

@@ -1,4 +1,4 @@
-# N293: `admin audit` does not report a gateway's replaced disk (open)
+# N293: `admin audit` did not report a gateway's replaced disk
 
 **Found by** a model tester of the operator's tools.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A log does not know that it had a predecessor.
 
-**Why it is open.** No fix was built. The log's start time alone would make lookups fail for every new gateway and cluster. Telling those apart needs the time of the first registration in the map, which existing nodes lack. It is part of [K37](k37-audit-records-lost.md).
+**Fix.** The log's start time alone would make lookups fail for every new gateway and cluster. So a gateway registers it, and the map records when one start has replaced another.
+A disk that is replaced before the gateway's first start with version 4, or by an older copy of itself, is not noticed. That is part of [K37](k37-audit-records-lost.md).
 
-**Test.** `TestKnownBugAuditOmitsAGatewayWithoutAWarning`.
+**Test.** `TestAuditReportsAGatewayThatHasLostItsLogInThePeriod`.

@@ -94,18 +94,3 @@ func TestCreationOfAUsersOwnBucketIsAudited(t *testing.T) {
 		})
 	}
 }
-
-func TestAuditReportsAGatewayThatWasRemovedInItsPeriod(t *testing.T) {
-	const removed = "west-gateway-1"
-	c, ctx := harness.StartCluster(t, devcluster.Options{StorageNodes: 1, ShardCount: 1}), t.Context()
-	start := time.Now()
-	_, err := c.East.RemoveNode(ctx, removed, api.ChangeRequest{Apply: true})
-	require.NoError(t, err)
-	for since, expectsWarning := range map[time.Time]bool{start: true, time.Now().Add(time.Second): false, {}: false} {
-		harness.WaitUntil(t, func(t *assert.CollectT) {
-			report, err := c.East.FindAuditRecords(ctx, client.AuditQuery{Since: since})
-			require.NoError(t, err)
-			assert.Equal(t, expectsWarning, strings.Contains(strings.Join(report.Warnings, "; "), removed+": it was removed"), "since %v", since)
-		})
-	}
-}

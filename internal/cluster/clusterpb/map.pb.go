@@ -252,8 +252,12 @@ type Node struct {
 	MaintenanceUntilUnixMs int64 `protobuf:"varint,64,opt,name=maintenance_until_unix_ms,json=maintenanceUntilUnixMs,proto3" json:"maintenance_until_unix_ms,omitempty"`
 	// The newest format version of the binary of the node's last start. Absent before version 4.
 	NewestVersion uint32 `protobuf:"varint,65,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// When the audit log on a gateway's disk began, by its own clock. Absent before version 4.
+	AuditStartUnixMs int64 `protobuf:"varint,700,opt,name=audit_start_unix_ms,json=auditStartUnixMs,proto3" json:"audit_start_unix_ms,omitempty"`
+	// The latest start of an audit log that has replaced another.
+	AuditReplacedUnixMs int64 `protobuf:"varint,701,opt,name=audit_replaced_unix_ms,json=auditReplacedUnixMs,proto3" json:"audit_replaced_unix_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -387,6 +391,20 @@ func (x *Node) GetMaintenanceUntilUnixMs() int64 {
 func (x *Node) GetNewestVersion() uint32 {
 	if x != nil {
 		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Node) GetAuditStartUnixMs() int64 {
+	if x != nil {
+		return x.AuditStartUnixMs
+	}
+	return 0
+}
+
+func (x *Node) GetAuditReplacedUnixMs() int64 {
+	if x != nil {
+		return x.AuditReplacedUnixMs
 	}
 	return 0
 }
@@ -1216,7 +1234,7 @@ var File_internal_cluster_clusterpb_map_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\n" +
-	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\x86\x04\n" +
+	"$internal/cluster/clusterpb/map.proto\x12\x0emobula.cluster\"\xec\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\aR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1232,7 +1250,9 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x0fremoved_unix_ms\x18> \x01(\x03R\rremovedUnixMs\x12\x12\n" +
 	"\x04rack\x18? \x01(\tR\x04rack\x129\n" +
 	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\x12%\n" +
-	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\"\xe5\a\n" +
+	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\x12.\n" +
+	"\x13audit_start_unix_ms\x18\xbc\x05 \x01(\x03R\x10auditStartUnixMs\x124\n" +
+	"\x16audit_replaced_unix_ms\x18\xbd\x05 \x01(\x03R\x13auditReplacedUnixMs\"\xe5\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +

@@ -50,6 +50,20 @@ func (m *Node) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AuditReplacedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditReplacedUnixMs))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.AuditStartUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditStartUnixMs))
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.NewestVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NewestVersion))
 		i--
@@ -969,6 +983,12 @@ func (m *Node) SizeVT() (n int) {
 	if m.NewestVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NewestVersion))
 	}
+	if m.AuditStartUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditStartUnixMs))
+	}
+	if m.AuditReplacedUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditReplacedUnixMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1683,6 +1703,44 @@ func (m *Node) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NewestVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditStartUnixMs", wireType)
+			}
+			m.AuditStartUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditStartUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditReplacedUnixMs", wireType)
+			}
+			m.AuditReplacedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditReplacedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4054,6 +4112,44 @@ func (m *Node) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NewestVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 700:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditStartUnixMs", wireType)
+			}
+			m.AuditStartUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditStartUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 701:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditReplacedUnixMs", wireType)
+			}
+			m.AuditReplacedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditReplacedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -3,6 +3,7 @@
 // A request only appends to a buffer. One goroutine writes the buffers, so no request waits for a disk or another node.
 //
 //	STREAM-UNIX_NANOSECONDS.1.zst    Zstandard frames of auditpb.Record, each after its length as a uvarint
+//	start                            The time of the log's creation in Unix milliseconds, in decimal
 //
 // The stream "writes" has the new versions of objects, and "changes" everything else. Each has half of the capacity and
 // loses its oldest files first, so that a flood of uploads displaces no deletion. Every start begins new files.

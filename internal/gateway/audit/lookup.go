@@ -159,15 +159,9 @@ func FetchRecords(ctx context.Context, member *cluster.Member, query *auditpb.Qu
 		})
 	}
 	calls.Wait()
-	// As after an eviction, a query without a start would otherwise warn for ever.
-	for _, node := range member.GetMap().ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
-		if node.HasRole(clusterpb.Role_ROLE_GATEWAY) && query.SinceUnixMs > 0 && query.SinceUnixMs <= node.RemovedUnixMs {
-			removalTime := time.UnixMilli(node.RemovedUnixMs).UTC().Format(time.RFC3339)
-			report.Warnings = append(report.Warnings, fmt.Sprintf("gateway %s: it was removed at %s, with its records", node.Name, removalTime))
-		}
-	}
-	slices.Sort(report.Warnings)
 	records, isTruncated := keepNewest(report.Records, int(query.Limit), func(record api.AuditRecord) int64 { return record.Time.UnixMilli() })
 	report.Records, report.Truncated = records, report.Truncated || isTruncated
+	report.Warnings = append(report.Warnings, describeLostLogs(member.GetMap(), query)...)
+	slices.Sort(report.Warnings)
 	return report
 }

@@ -2,8 +2,16 @@ package audit
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/gateway/audit/auditpb"
 )
 
@@ -55,4 +63,34 @@ func (l *losses) addWarnings(query *auditpb.Query, matches *auditpb.Matches) {
 	if query.SinceUnixMs > 0 {
 		addWarning("it evicted records until %s, to stay within --audit-capacity", l.evictedUnixMs)
 	}
+}
+
+// LoadStartTime returns when the log in directory began, which is now if it has no intact start file. The gateway
+// registers that time, so that the map notices a replaced log. The time is valid also with an error.
+func LoadStartTime(directory string) (unixMs int64, _ error) {
+	path := filepath.Join(directory, "start")
+	text, _ := os.ReadFile(path) // An unreadable file is a damaged one.
+	if unixMs, err := strconv.ParseInt(string(text), 10, 64); err == nil {
+		return unixMs, nil
+	}
+	unixMs = time.Now().UnixMilli()
+	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
+		return unixMs, err
+	}
+	return unixMs, durable.ReplaceFile(vfs.Default, path, strconv.AppendInt(nil, unixMs, 10))
+}
+
+// describeLostLogs names the gateways that have lost their whole log since the start of query.
+func describeLostLogs(clusterMap *cluster.Map, query *auditpb.Query) (warnings []string) {
+	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED) {
+		addWarning := func(event string, unixMs int64) {
+			if node.HasRole(clusterpb.Role_ROLE_GATEWAY) && unixMs >= max(query.SinceUnixMs, 1) {
+				warnings = append(warnings, fmt.Sprintf("gateway %s: %s at %s, with its records; a later --since excludes them",
+					node.Name, event, time.UnixMilli(unixMs).UTC().Format(time.RFC3339)))
+			}
+		}
+		addWarning("it was removed", node.RemovedUnixMs)
+		addWarning("its audit directory was replaced", node.AuditReplacedUnixMs)
+	}
+	return warnings
 }
