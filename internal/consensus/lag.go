@@ -4,11 +4,13 @@ package consensus
 // so that routers use another replica, and gives up its lease and its leadership. If its backlog still grows,
 // it takes entries only as fast as it applies them. The group then commits without it, or at its rate if a
 // majority or its site needs it. If every replica lags, all refuse requests until their backlogs have drained.
+// See journal/lagging-replicas.md.
 
 import (
 	"slices"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -28,6 +30,8 @@ const (
 	maxSnapshotBacklogBytes = 512 << 20
 	// laggingRetentionFactor times RetainedLogBytes is the most that a leader keeps for a lagging replica.
 	laggingRetentionFactor = 4
+	// appendWindowDuration is how long a replica reports its append window after it has refused entries.
+	appendWindowDuration = 10 * time.Second
 )
 
 // applyLag times one committed entry at a time.
@@ -36,6 +40,8 @@ type applyLag struct {
 	sampleTime  time.Duration
 	lagHoldDown holdDown
 	isLagging   bool
+	// appendWindowDeadline is in the loop's time.
+	appendWindowDeadline time.Duration
 }
 
 // holdDown is a period after a fault. It grows by holdDownFactor each time that the fault recurs within its maximum after its end.
@@ -97,6 +103,37 @@ func (r *replica) getUnappliedLimit() int64 {
 		return maxSnapshotBacklogBytes
 	}
 	return max(maxHostUnappliedBytes/int64(max(len(r.loop.replicas), 1)), minUnappliedBytes)
+}
+
+// admitEntries reports whether the backlog has room for the entries of an append.
+func (r *replica) admitEntries(entries []*consensuspb.Entry) bool {
+	if len(entries) == 0 || r.countBacklogBytes() < r.getUnappliedLimit() {
+		return true
+	}
+	for _, entry := range entries {
+		refusedEntryBytes.Add(int64(len(entry.Data)))
+	}
+	r.appendWindowDeadline = r.loop.now + appendWindowDuration
+	return false
+}
+
+// computeAppendWindow returns the room in the backlog, or nil if the replica keeps up. The window is positive whenever admitEntries would succeed.
+func (r *replica) computeAppendWindow() *int64 {
+	if r.loop.now >= r.appendWindowDeadline && !r.hasRecentlyLagged() {
+		return nil
+	}
+	return new(r.getUnappliedLimit() - r.countBacklogBytes())
+}
+
+// consumeAppendWindow reports whether to send an append with byteCount bytes of entries. The library takes a refused append for a lost
+// one, and repeats it after each heartbeat, at many times the rate of the log's growth. So one that p would refuse is dropped here.
+func (p *peer) consumeAppendWindow(byteCount int) bool {
+	if p.appendWindowBytes == nil || byteCount == 0 {
+		return true
+	}
+	hasRoom := *p.appendWindowBytes > 0
+	*p.appendWindowBytes -= int64(byteCount)
+	return hasRoom
 }
 
 // limitRetention returns the index after which this leader keeps its log for p, whose log ends at matchIndex.

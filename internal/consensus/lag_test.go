@@ -126,3 +126,26 @@ func TestLeaderBoundsTheLogThatItKeepsForASlowReplica(t *testing.T) {
 	require.Equal(t, uint64(1), c.read(slow.name, "key0"))
 	c.requireEqualState(fiveVoters...)
 }
+
+// It is not parallel, because it reads a counter of the process.
+func TestLeaderDoesNotRepeatAppendsThatAReplicaRefuses(t *testing.T) {
+	const paddingBytes, writtenBytes = 64 << 10, 8 * slowHostShare
+	c := newTestCluster(t, fiveVoters)
+	c.start(fiveVoters...)
+	leader, witness := c.waitForPreferredLeader(fiveVoters...), c.nodes["witness-1"]
+	witness.startIdleGroups(t)
+	witness.setApplyDelay(t, time.Hour)
+	initialBytes := refusedEntryBytes.Load()
+	c.writeRows(leader.name, "key", writtenBytes/paddingBytes, paddingBytes)
+	time.Sleep(10 * heartbeatInterval)
+	stalledBytes := refusedEntryBytes.Load() - initialBytes
+
+	witness.setApplyDelay(t, 10*time.Millisecond)
+	commit := leader.getStatus().AppliedIndex
+	c.waitUntil("the witness has caught up", func() bool { return witness.getStatus().AppliedIndex >= commit })
+	refusedBytes := refusedEntryBytes.Load() - initialBytes
+	t.Logf("the witness refused %d bytes while it was stalled, and %d in total, of %d", stalledBytes, refusedBytes, writtenBytes)
+	require.Less(t, refusedBytes, int64(writtenBytes/2))
+	require.Zero(t, witness.getStatus().SnapshotCount)
+	c.requireEqualState(fiveVoters...)
+}

@@ -12,6 +12,8 @@ var (
 	packetCount     = counter.Get("raft_packets")
 	logFrameCount   = counter.Get("raft_log_frames")
 	applyBatchCount = counter.Get("raft_apply_batches")
+	// refusedEntryBytes counts the entries that arrived beyond a replica's backlog limit.
+	refusedEntryBytes = counter.Get("raft_refused_entry_bytes")
 	// The durations are wall time, summed over the databases.
 	flushMicroseconds      = counter.Get("database_flush_us")
 	compactionMicroseconds = counter.Get("database_compaction_us")

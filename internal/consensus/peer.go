@@ -43,6 +43,9 @@ type peer struct {
 	// hasAnsweredStop is set once a probe reply has arrived while this replica is stopping.
 	hasAnsweredStop bool
 
+	// appendWindowBytes is what remains of the window in the peer's last envelope, or nil.
+	appendWindowBytes *int64
+
 	stateHash *consensuspb.StateHash
 	peerProgress
 	peerLease
@@ -102,6 +105,7 @@ func (p *peer) sealEnvelope(envelope *consensuspb.Envelope) {
 	envelope.Writable, envelope.CanLead, envelope.Term = r.isWritable(), r.canLead(), r.status.Term
 	envelope.LeadsOtherVoters = r.getEpoch() > 0 && r.isLeader() && len(r.membership.Voters) > 1
 	envelope.RecentlyLagged, envelope.Unverified = r.hasRecentlyLagged(), !r.isVerified
+	envelope.AppendWindowBytes = r.computeAppendWindow()
 	if r.isLeader() {
 		envelope.SiteIndex, envelope.ReplicatedIndex, envelope.SilentSite = r.siteIndex, r.replicatedIndex, r.status.SilentSite
 		envelope.DefersReceiver = p.isDeferred && !r.isSiteLagging
@@ -117,7 +121,11 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	for _, entry := range message.Entries {
 		byteCount += len(entry.Data) + entryOverheadBytes
 	}
-	p, encoded := r.getPeer(rpc.NodeID(message.GetTo())), encodeMessage(message, r.self)
+	p := r.getPeer(rpc.NodeID(message.GetTo()))
+	if message.GetType() == raftpb.MsgApp && !p.consumeAppendWindow(byteCount) {
+		return
+	}
+	encoded := encodeMessage(message, r.self)
 	envelope := r.loop.reserveEnvelope(p, byteCount, r.getUrgency(p, message))
 	switch message.GetType() {
 	case raftpb.MsgVoteResp:
@@ -192,6 +200,7 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 		p.eligibleSince = now
 	}
 	p.liveDeadline, p.canLead, p.hasRecentlyLagged = now+liveTimeout, envelope.CanLead, envelope.RecentlyLagged
+	p.appendWindowBytes = envelope.AppendWindowBytes
 	if envelope.Writable {
 		p.silenceDeadline = now + siteSilenceTimeout
 		if r.isLeader() && r.status.SilentSite != "" {
@@ -284,7 +293,7 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 		}
 		message.Commit = min(message.Commit, r.acknowledged.index, r.log.getLastIndex())
 	case raftpb.MsgApp:
-		return len(message.Entries) == 0 || r.countBacklogBytes() < r.getUnappliedLimit()
+		return r.admitEntries(message.Entries)
 	case raftpb.MsgSnap:
 		// As an empty append, it is acknowledged as soon as the log reaches id.
 		message.Type = int32(raftpb.MsgApp)

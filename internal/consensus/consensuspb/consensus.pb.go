@@ -114,6 +114,8 @@ type Envelope struct {
 	CanLead bool `protobuf:"varint,9,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	// The sender has recently applied or synced entries too slowly. See lag.go.
 	RecentlyLagged bool `protobuf:"varint,16,opt,name=recently_lagged,json=recentlyLagged,proto3" json:"recently_lagged,omitempty"`
+	// The bytes of entries that the sender has room for. It is absent unless the sender's backlog limits its rate. See lag.go.
+	AppendWindowBytes *int64 `protobuf:"varint,46,opt,name=append_window_bytes,json=appendWindowBytes,proto3,oneof" json:"append_window_bytes,omitempty"`
 	// The entries up to this index are committed and durable in every data site.
 	SiteIndex uint64 `protobuf:"varint,10,opt,name=site_index,json=siteIndex,proto3" json:"site_index,omitempty"`
 	// From a leader: every replica holds the entries up to this index.
@@ -244,6 +246,13 @@ func (x *Envelope) GetRecentlyLagged() bool {
 		return x.RecentlyLagged
 	}
 	return false
+}
+
+func (x *Envelope) GetAppendWindowBytes() int64 {
+	if x != nil && x.AppendWindowBytes != nil {
+		return *x.AppendWindowBytes
+	}
+	return 0
 }
 
 func (x *Envelope) GetSiteIndex() uint64 {
@@ -2175,7 +2184,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
 	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\x12&\n" +
 	"\x0flate_tick_count\x18\f \x01(\rR\rlateTickCount\x12\x17\n" +
-	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xfc\b\n" +
+	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xc9\t\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -2186,7 +2195,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tproposals\x18\a \x03(\v2\x1a.mobula.consensus.ProposalR\tproposals\x12\x1a\n" +
 	"\bwritable\x18\b \x01(\bR\bwritable\x12\x19\n" +
 	"\bcan_lead\x18\t \x01(\bR\acanLead\x12'\n" +
-	"\x0frecently_lagged\x18\x10 \x01(\bR\x0erecentlyLagged\x12\x1d\n" +
+	"\x0frecently_lagged\x18\x10 \x01(\bR\x0erecentlyLagged\x123\n" +
+	"\x13append_window_bytes\x18. \x01(\x03H\x00R\x11appendWindowBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"site_index\x18\n" +
 	" \x01(\x04R\tsiteIndex\x12)\n" +
@@ -2213,7 +2223,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"leaseOffer\x12=\n" +
 	"\vlease_reply\x18\x17 \x01(\v2\x1c.mobula.consensus.LeaseReplyR\n" +
 	"leaseReply\x125\n" +
-	"\bpromises\x18\x18 \x03(\v2\x19.mobula.consensus.PromiseR\bpromises\"P\n" +
+	"\bpromises\x18\x18 \x03(\v2\x19.mobula.consensus.PromiseR\bpromisesB\x16\n" +
+	"\x14_append_window_bytes\"P\n" +
 	"\x06Notice\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1c\n" +
@@ -2448,6 +2459,7 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 	if File_internal_consensus_consensuspb_consensus_proto != nil {
 		return
 	}
+	file_internal_consensus_consensuspb_consensus_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
