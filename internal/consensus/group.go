@@ -84,6 +84,8 @@ type Status struct {
 	AppliedIndex uint64
 	// Recovering is set while the replica neither votes nor answers.
 	Recovering bool
+	// IsLagging is set while the replica refuses requests because it applies its entries too late. See lag.go.
+	IsLagging bool
 	// Blocker says why a replica that has had no leader since its start is recovering, unless it only lacks a majority.
 	Blocker string
 	// IsBehindMark is set if Blocker is a mark that is beyond every log that the replica has heard of.

@@ -32,11 +32,6 @@ func (n *testNode) startIdleGroups(t *testing.T) {
 	}
 }
 
-func (n *testNode) isLagging() (isLagging bool) {
-	n.inspect(func(r *replica) { isLagging = r.isLagging })
-	return isLagging
-}
-
 func TestSlowReplicaShedsWorkBoundsItsBacklogAndCatchesUp(t *testing.T) {
 	const paddingBytes = applyBatchBytes
 	c := startTestCluster(t, fiveVoters, false)
@@ -47,7 +42,7 @@ func TestSlowReplicaShedsWorkBoundsItsBacklogAndCatchesUp(t *testing.T) {
 	command := "key=" + strings.Repeat("x", paddingBytes)
 	c.waitUntil("the slow replica lags", func() bool {
 		c.write(others[0], command, AllSites)
-		return slow.isLagging()
+		return slow.getStatus().IsLagging
 	})
 
 	// The backlog can exceed its limit by the entries that were not yet committed.

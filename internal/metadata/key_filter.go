@@ -50,6 +50,9 @@ func (s *Server) runFillStep(ctx context.Context, local *replica, published shar
 		duration = time.Since(start)
 		return err
 	})
-	wait.Pause(ctx, fillIdleRatio*duration)
+	// A snapshot leaves a replica without a filter, and the lookups that one saves it cost more than the scan.
+	if !local.group.GetStatus().IsLagging {
+		wait.Pause(ctx, fillIdleRatio*duration)
+	}
 	return next, err
 }
