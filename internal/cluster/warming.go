@@ -12,8 +12,11 @@ import (
 const (
 	// warmingInterval is the period at which the connections to write targets are reopened.
 	warmingInterval = 2 * time.Second
-	// warmingBatchSize is the number of each site's nodes to which a gateway or metadata node connects in one warmingInterval.
+	// warmingBatchSize bounds the nodes of each site to which a node connects in one warmingInterval.
 	warmingBatchSize = 64
+	// Only a gateway's connections delay users' writes, so the others are spread over backgroundRoundCount intervals.
+	// After a restart of all storage nodes, their handshakes would otherwise take the CPU from those of the gateways.
+	backgroundRoundCount = 5
 )
 
 // listRingSection returns count consecutive elements of ring, which wraps around, from position start.
@@ -26,9 +29,19 @@ func listRingSection(ring []int32, start uint64, count int) []int32 {
 	return slices.Concat(head, ring[:count-len(head)])
 }
 
-func (m *Member) connectTargets(p *placement, indexes []int32) {
+// listWarmingBatch returns the part of ring that is due in round. A gateway takes as much of it as it may.
+func listWarmingBatch(ring []int32, round uint64, isGateway bool) []int32 {
+	count := len(ring)
+	if !isGateway {
+		count = (count + backgroundRoundCount - 1) / backgroundRoundCount
+	}
+	count = min(count, warmingBatchSize)
+	return listRingSection(ring, round*uint64(count), count)
+}
+
+func (m *Member) connectTargets(p *placement, ring []int32, round uint64) {
 	targets := p.getTargets()
-	for _, index := range indexes {
+	for _, index := range listWarmingBatch(ring, round, m.self.HasRole(clusterpb.Role_ROLE_GATEWAY)) {
 		if target := targets[index]; target.live && target.id != m.id {
 			m.transport.Connect(target.id, rpc.Data)
 		}
@@ -42,14 +55,13 @@ func (m *Member) runConnectionWarming() {
 	if m.disableWarming {
 		return
 	}
-	var warmedCount int
+	round := uint64(m.id) // Nodes start at different positions of a ring.
 	for wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)); m.ctx.Err() == nil; wait.Pause(m.ctx, m.computeAlignedDelay(warmingInterval)) {
 		p := m.view.Load().placement
 		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) || m.self.HasRole(clusterpb.Role_ROLE_METADATA) && slices.Contains(p.clusterMap.GetDataSites(), m.self.Site) {
 			for _, site := range p.getCopysets().sites {
-				m.connectTargets(p, listRingSection(site.nodes, uint64(m.id)+uint64(warmedCount), warmingBatchSize))
+				m.connectTargets(p, site.nodes, round)
 			}
-			warmedCount += warmingBatchSize
 		}
 		if m.self.HasRole(clusterpb.Role_ROLE_GATEWAY) {
 			for _, scheduler := range p.clusterMap.ListNodes(clusterpb.Role_ROLE_SCHEDULER) {
@@ -60,8 +72,9 @@ func (m *Member) runConnectionWarming() {
 		}
 		if m.self.HasRole(clusterpb.Role_ROLE_STORAGE) {
 			if index, isActive := p.getCopysets().index[m.id]; isActive {
-				m.connectTargets(p, p.getCopysets().partners[index])
+				m.connectTargets(p, p.getCopysets().partners[index], round)
 			}
 		}
+		round++
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob"
@@ -29,6 +30,8 @@ const (
 	promptScrubShare   = 0.05
 	maxPromptScrubRate = 512 << 20
 	minScrubRate       = 1 << 20
+	// The scrub sleeps once for scrubBatchCost, because a wake-up costs more CPU than a small copy's verification.
+	scrubBatchCost = 32 * minCopyCost
 	// A pass of the scrub saves its position once in cursorSaveInterval, and at least minCursorSaveCount times.
 	cursorSaveInterval = time.Minute
 	minCursorSaveCount = 16
@@ -121,7 +124,8 @@ var scrubPassCount = counter.Get("scrub_passes")
 
 // scrubSpeed measures the reads of one pass.
 type scrubSpeed struct {
-	isPrompt     bool
+	// timeShare is the fraction of the time for which a prompt pass reads, and 0 for another.
+	timeShare    float64
 	readBytes    int64
 	readDuration time.Duration
 }
@@ -130,15 +134,20 @@ func (s *scrubSpeed) recordRead(size int64, duration time.Duration) {
 	s.readBytes, s.readDuration = s.readBytes+size, s.readDuration+duration
 }
 
+// computePromptScrubShare divides promptScrubShare among the nodes that share a core.
+func computePromptScrubShare(coreCount, nodeCount int) float64 {
+	return promptScrubShare * float64(coreCount) / float64(max(nodeCount, coreCount))
+}
+
 // computeMinRate returns the bytes per second of a pass whose deadline needs fewer.
 func (s *scrubSpeed) computeMinRate() float64 {
 	switch {
-	case !s.isPrompt:
+	case s.timeShare == 0:
 		return minScrubRate
 	case s.readDuration == 0:
 		return maxPromptScrubRate
 	}
-	return min(max(promptScrubShare*float64(s.readBytes)/s.readDuration.Seconds(), minScrubRate), maxPromptScrubRate)
+	return min(max(s.timeShare*float64(s.readBytes)/s.readDuration.Seconds(), minScrubRate), maxPromptScrubRate)
 }
 
 // scrubIfDue verifies every stored byte. The store's corruption handler queues the repairs. A pass starts twice in
@@ -149,11 +158,15 @@ func (w *storageWorker) scrubIfDue(ctx context.Context, shardCount uint32) error
 		return nil
 	}
 	countBytes := func() uint64 { return w.store.GetStoredBytes() + w.store.GetUsage().CopyCount*minCopyCost }
-	speed, passBytes := scrubSpeed{isPrompt: w.scrubStartTime.IsZero() && countBytes() <= smallStoreBytes}, uint64(0)
+	speed, passBytes := scrubSpeed{}, uint64(0)
+	if w.scrubStartTime.IsZero() && countBytes() <= smallStoreBytes {
+		speed.timeShare = computePromptScrubShare(runtime.NumCPU(), w.config.NodesPerMachine)
+	}
 	getRate := func() float64 { return max(speed.computeMinRate(), float64(passBytes)/getPassDuration().Seconds()) }
 	w.scrubStartTime = time.Now()
 	defer scrubPassCount.Add(1)
 	var reads pacer
+	var unchargedCost int64
 	var readErr error
 	start, saveTime := w.loadScrubCursor(shardCount), time.Now()
 	// Copies that arrive during the pass would keep it from ending, and were verified on arrival.
@@ -169,14 +182,18 @@ func (w *storageWorker) scrubIfDue(ctx context.Context, shardCount uint32) error
 		})
 		passBytes = max(passBytes, countBytes())
 		for _, stored := range copies {
-			if err := reads.waitAtVariableRate(ctx, max(stored.Size, minCopyCost), getRate); err != nil {
-				return err
+			cost := max(stored.Size, minCopyCost)
+			if unchargedCost += cost; unchargedCost >= scrubBatchCost {
+				if err := reads.waitAtVariableRate(ctx, unchargedCost, getRate); err != nil {
+					return err
+				}
+				unchargedCost = 0
 			}
 			readStart := time.Now()
 			if err := w.store.CheckCopy(ctx, stored.ID, true); !blob.IsDamage(err) {
 				readErr = cmp.Or(readErr, err)
 			}
-			speed.recordRead(max(stored.Size, minCopyCost), time.Since(readStart))
+			speed.recordRead(cost, time.Since(readStart))
 			if ctx.Err() == nil && time.Since(saveTime) > min(cursorSaveInterval, getPassDuration()/minCursorSaveCount) {
 				w.saveScrubCursor(stored.ID)
 				saveTime = time.Now()

@@ -64,7 +64,7 @@ func TestScrubVerifiesEachCopyWithinItsInterval(t *testing.T) {
 // The disk needs 20 s for one read of each copy.
 func TestPromptScrubLeavesTheDiskToUsers(t *testing.T) {
 	const copyCount, readDuration = 2000, 10 * time.Millisecond
-	speed := scrubSpeed{isPrompt: true}
+	speed := scrubSpeed{timeShare: computePromptScrubShare(4, 1)}
 	synctest.Test(t, func(t *testing.T) {
 		var reads pacer
 		start := time.Now()
@@ -75,4 +75,10 @@ func TestPromptScrubLeavesTheDiskToUsers(t *testing.T) {
 		}
 		require.InEpsilon(t, promptScrubShare, float64(copyCount*readDuration)/float64(time.Since(start)), 0.05)
 	})
+}
+
+func TestNodesOfOneCoreDivideThePromptScrub(t *testing.T) {
+	require.InEpsilon(t, promptScrubShare, computePromptScrubShare(1, 0), 1e-9)
+	require.InEpsilon(t, promptScrubShare, computePromptScrubShare(32, 20), 1e-9)
+	require.InEpsilon(t, promptScrubShare/10, computePromptScrubShare(2, 20), 1e-9)
 }

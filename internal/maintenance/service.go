@@ -61,6 +61,8 @@ type Config struct {
 	FS             vfs.FS
 	Directory      string
 	ConfirmsWrites bool
+	// NodesPerMachine is the number of storage nodes that share this machine's cores. Zero means 1.
+	NodesPerMachine int
 	// Disabled stops all background work but the marks, for tests that inspect damage. Collect and Checker still work.
 	Disabled bool
 	// GetTime is the wall clock of expiry, which tests replace.

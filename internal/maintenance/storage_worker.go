@@ -18,6 +18,9 @@ const (
 	pollInterval      = 200 * time.Millisecond
 	sweepInterval     = 10 * time.Second
 	rebalanceInterval = 5 * time.Second
+	// The scrub follows the first reconciliation, so that a start's two scans do not delay writes together.
+	// It needs no shard, and so waits at most maxScrubDelay.
+	maxScrubDelay = 30 * time.Second
 	// localPageSize bounds the time for which a listing locks the store.
 	localPageSize = 1024
 )
@@ -78,7 +81,12 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	}
 	s.runOnDemand("reconciliation", w.wakeReconciliation, func() time.Duration { return computeDelay(w.reconciliation.dueTime) }, w.reconcileIfDue)
 	s.runOnDemand("repair", w.repairs.wake, w.repairs.getPollInterval, w.repairQueuedCopies)
+	// The pass over an empty store must not wait, or it would read the first writes again.
+	startTime, hasCopies := time.Now(), store.GetUsage().CopyCount > 0
 	s.runPeriodically("scrub", fixInterval(time.Second), func(ctx context.Context) error {
+		if hasCopies && !w.hasReconciled.Load() && time.Since(startTime) < maxScrubDelay {
+			return nil
+		}
 		return w.scrubIfDue(ctx, s.objects.Metadata.GetShardCount())
 	})
 	s.runPeriodically("orphan sweep", s.scaleInterval(sweepInterval), w.sweepNewCopies)

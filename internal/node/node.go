@@ -230,6 +230,7 @@ func (n *Node) startMaintenance() error {
 	}
 	config := n.config.Maintenance
 	config.FS, config.Directory = cmp.Or(n.config.FS, vfs.Default), n.config.DataDirectory
+	config.NodesPerMachine = n.config.NodesPerMachine
 	config.ConfirmsWrites = n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) || n.config.hasRole(clusterpb.Role_ROLE_SCHEDULER)
 	n.Maintenance = maintenance.Start(config, n.Objects, isShardLeader, n.Store, n.logger)
 	n.addCloser(n.Maintenance.Close)
