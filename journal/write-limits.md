@@ -38,3 +38,7 @@ The three reports found every key right. In the first cluster the p50 fell from 
 
 **The witness gave way first**, which the stand-in on one machine had not shown. It applies all 16 shards on two cores, while a server has two thirds of them on four. Where it fell behind,
 it received one snapshot after another, and leaderships moved up to 130 times a minute, until five minutes after the last write.
+
+## Question for a second run
+
+Leaders [no longer resend](lagging-replicas.md) what a lagging replica refuses. Do the writes now hold when the witness falls behind? Two clusters have a witness of two cores, and two have one of one core, which must fall behind: one of them with the earlier build.
