@@ -116,7 +116,7 @@ func New(config Config) (*Agent, error) {
 	job.FindHostChangeMethod.Handle(member.GetTransport(), a.handleFindHostChange)
 	job.ReadLogsMethod.Handle(member.GetTransport(), a.handleReadLogs)
 	a.registerShellMethods(member.GetTransport())
-	a.assets.registerMethods(member.GetTransport(), &a.copies)
+	a.assets.registerMethods(a.ctx, member.GetTransport(), &a.copies)
 	member.AddStatusSource(a.FillStatus)
 	a.checkHealth()
 	a.group.Go(a.runExpiry)

@@ -1,6 +1,7 @@
 package agent
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,7 +11,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
-	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -24,7 +25,11 @@ import (
 const (
 	minDistributedAssetSize = 256 << 10
 	assetFanout             = 2
-	assetChunkSize          = 512 << 10
+	assetChunkSize          = chunkpool.ChunkSize
+	// assetWindowSize is the number of chunks that a child requests ahead, so that it does not wait for a busy parent's scheduler.
+	assetWindowSize = 4
+	// assetDataField is the number of AssetResponse.Data.
+	assetDataField = 2
 	// assetChunkTimeout bounds the wait for one chunk of a parent.
 	assetChunkTimeout = 10 * time.Second
 	// assetTreeLifetime, counted from the last join, is below the idle timeouts, so parents rarely have evicted the asset.
@@ -76,8 +81,8 @@ func (p *assetProgress) update(path string, size int64, hasFailed bool) {
 	}
 }
 
-// readChunk waits until the file has bytes at offset.
-func (p *assetProgress) readChunk(ctx context.Context, offset int64) ([]byte, error) {
+// readChunk waits until the file has bytes at offset. The caller releases the result's buffer.
+func (p *assetProgress) readChunk(ctx context.Context, offset int64) (chunkpool.Slice, error) {
 	for {
 		p.mutex.Lock()
 		if p.changed == nil {
@@ -86,27 +91,45 @@ func (p *assetProgress) readChunk(ctx context.Context, offset int64) ([]byte, er
 		path, size, hasFailed, changed := p.path, p.size, p.hasFailed, p.changed
 		p.mutex.Unlock()
 		if hasFailed {
-			return nil, rpc.Errorf(rpc.Absent, "the node failed to fetch the asset")
+			return chunkpool.Slice{}, rpc.Errorf(rpc.Absent, "the node failed to fetch the asset")
 		}
 		if size > offset {
 			file, err := os.Open(path)
 			if err != nil {
-				return nil, err
+				return chunkpool.Slice{}, err
 			}
 			defer file.Close()
-			data := make([]byte, min(size-offset, assetChunkSize))
-			_, err = file.ReadAt(data, offset)
-			return data, err
+			chunk := chunkpool.AllocateSlice(int(min(size-offset, assetChunkSize)))
+			if _, err = file.ReadAt(chunk.Data, offset); err != nil {
+				return chunkpool.Slice{}, err
+			}
+			return chunk, nil
 		}
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return chunkpool.Slice{}, ctx.Err()
 		}
 	}
 }
 
-func (c *assetCache) registerMethods(transport *rpc.Transport, copies *copyCache) {
+// copyFile writes the first size bytes of the file to output, as they arrive.
+func (p *assetProgress) copyFile(ctx context.Context, size int64, output io.Writer) error {
+	for offset := int64(0); offset < size; {
+		chunk, err := p.readChunk(ctx, offset)
+		if err != nil {
+			return err
+		}
+		_, err = output.Write(chunk.Data)
+		if chunk.Buffer.Release(); err != nil {
+			return err
+		}
+		offset += int64(len(chunk.Data))
+	}
+	return nil
+}
+
+func (c *assetCache) registerMethods(ctx context.Context, transport *rpc.Transport, copies *copyCache) {
 	joinAssetTreeMethod.HandleInline(transport, func(from rpc.NodeID, request *jobpb.AssetRequest, reply func(*jobpb.AssetResponse, error)) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
@@ -117,7 +140,7 @@ func (c *assetCache) registerMethods(transport *rpc.Transport, copies *copyCache
 		tree.lastJoin = time.Now()
 		reply(&jobpb.AssetResponse{Parent: uint32(tree.join(from))}, nil)
 	})
-	readAssetMethod.Handle(transport, func(ctx context.Context, _ rpc.NodeID, request *jobpb.AssetRequest) (*jobpb.AssetResponse, error) {
+	readAssetMethod.HandlePooled(transport, func(request *jobpb.AssetRequest) (*jobpb.AssetResponse, rpc.Attachment, error) {
 		c.mutex.Lock()
 		entry := c.entries[request.Version]
 		c.mutex.Unlock()
@@ -125,10 +148,12 @@ func (c *assetCache) registerMethods(transport *rpc.Transport, copies *copyCache
 		if entry != nil {
 			progress = &entry.progress
 		} else if progress == nil {
-			return nil, rpc.Errorf(rpc.Absent, "the asset is not cached")
+			return nil, rpc.Attachment{}, rpc.Errorf(rpc.Absent, "the asset is not cached")
 		}
-		data, err := progress.readChunk(ctx, request.Offset)
-		return &jobpb.AssetResponse{Data: data}, err
+		ctx, cancel := context.WithTimeout(ctx, assetWindowSize*assetChunkTimeout)
+		defer cancel()
+		chunk, err := progress.readChunk(ctx, request.Offset)
+		return &jobpb.AssetResponse{}, rpc.Attachment{Field: assetDataField, Slice: chunk}, err
 	})
 }
 
@@ -138,12 +163,11 @@ type assetWriter struct {
 	progress *assetProgress
 	output   io.Writer
 	size     int64
-	checksum uint64
 }
 
 func (w *assetWriter) Write(data []byte) (int, error) {
 	count, err := w.file.Write(data)
-	w.size, w.checksum = w.size+int64(count), checksum.Update(w.checksum, data[:count])
+	w.size += int64(count)
 	w.progress.update(w.file.file.Name(), w.size, false)
 	if err != nil {
 		return count, err
@@ -173,7 +197,7 @@ func (a *Agent) downloadAsset(ctx context.Context, download assetDownload, usesT
 		extent.Offset, extent.Length = writer.size, extent.Length-writer.size
 		err = shuffle.CopyExtentWithinSite(ctx, a.config.Objects, extent, writer)
 	}
-	if err == nil && hasCachedBytes && writer.checksum != extent.Blob.Checksum {
+	if err == nil && hasCachedBytes && writer.file.checksum != extent.Blob.Checksum {
 		err = errAssetChecksum
 	}
 	if err == nil {
@@ -187,6 +211,16 @@ func (a *Agent) downloadAsset(ctx context.Context, download assetDownload, usesT
 	return writer.file, nil
 }
 
+// streamAsset is downloadAsset for an output that may be slow. It gets the bytes from the file, so the children do not wait for it.
+func (a *Agent) streamAsset(ctx context.Context, download assetDownload) (*spool, error) {
+	output, copied := download.output, make(chan error, 1)
+	download.output = io.Discard
+	download.progress.update("", 0, false) // The copy must not see the end of an earlier download.
+	go func() { copied <- download.progress.copyFile(ctx, download.extent.Length, output) }()
+	file, err := a.downloadAsset(ctx, download, true)
+	return file, cmp.Or(err, <-copied)
+}
+
 // copyFromParent writes as much of the asset as this node's parent delivers. It returns only the errors of output.
 func (a *Agent) copyFromParent(ctx context.Context, asset *metadatapb.Object, output io.Writer) error {
 	member, request := a.config.Objects.Member, &jobpb.AssetRequest{Version: asset.FormatVersion()}
@@ -196,21 +230,49 @@ func (a *Agent) copyFromParent(ctx context.Context, asset *metadatapb.Object, ou
 	if index < 0 || a.findLocalCopy(asset.Blob) != nil {
 		return nil
 	}
-	call := func(method *rpc.Method[jobpb.AssetRequest, jobpb.AssetResponse], node uint32) *jobpb.AssetResponse {
-		ctx, cancel := context.WithTimeout(ctx, assetChunkTimeout)
-		defer cancel()
-		response, _ := method.Call(ctx, member.GetTransport(), rpc.NodeID(node), request)
-		return response
+	joinContext, cancel := context.WithTimeout(ctx, assetChunkTimeout)
+	defer cancel()
+	joined, _ := joinAssetTreeMethod.Call(joinContext, member.GetTransport(), rpc.NodeID(asset.Blob.Copies[index].Node), request)
+	if joined.GetParent() == 0 {
+		return nil
 	}
-	for parent := call(joinAssetTreeMethod, asset.Blob.Copies[index].Node).GetParent(); parent != 0 && request.Offset < asset.Blob.Size; {
-		data := call(readAssetMethod, parent).GetData()
-		if len(data) == 0 {
+	return copyChunks(ctx, asset.Blob.Size, output, func(offset int64) <-chan chunkpool.Slice {
+		reply, request := make(chan chunkpool.Slice, 1), &jobpb.AssetRequest{Version: request.Version, Offset: offset}
+		readAssetMethod.StartPooled(member.GetTransport(), rpc.NodeID(joined.Parent), request, rpc.Attachment{},
+			func(response *jobpb.AssetResponse, buffer *chunkpool.Buffer, _ error) {
+				reply <- chunkpool.Slice{Data: response.GetData(), Buffer: buffer}
+			})
+		return reply
+	})
+}
+
+// copyChunks writes up to size bytes, and stops at a reply that is empty or late. A reply may be shorter than a chunk.
+// It returns only the errors of output.
+func copyChunks(ctx context.Context, size int64, output io.Writer, requestChunk func(offset int64) <-chan chunkpool.Slice) error {
+	var replies []<-chan chunkpool.Slice
+	for offset, windowEnd := int64(0), int64(0); offset < size; {
+		for ; len(replies) < assetWindowSize && windowEnd < size; windowEnd += assetChunkSize {
+			replies = append(replies, requestChunk(windowEnd))
+		}
+		var chunk chunkpool.Slice
+		select {
+		case chunk = <-replies[0]:
+		case <-time.After(assetChunkTimeout):
+		case <-ctx.Done():
+		}
+		if len(chunk.Data) == 0 {
 			return nil
 		}
-		if _, err := output.Write(data); err != nil {
+		chunkEnd := min(offset-offset%assetChunkSize+assetChunkSize, size)
+		count, err := output.Write(chunk.Data[:min(int64(len(chunk.Data)), chunkEnd-offset)])
+		if chunk.Buffer.Release(); err != nil {
 			return err
 		}
-		request.Offset += int64(len(data))
+		if offset += int64(count); offset < chunkEnd {
+			replies[0] = requestChunk(offset)
+		} else {
+			replies = replies[1:]
+		}
 	}
 	return nil
 }

@@ -217,7 +217,7 @@ func (a *Agent) newImageSource(key treeKey, locate archiveLocator) image.Source 
 		if entry.file != nil {
 			a.discardAsset(entry)
 		}
-		entry.file, err = a.downloadAsset(ctx, assetDownload{stored, extent, &entry.progress, output}, true)
+		entry.file, err = a.streamAsset(ctx, assetDownload{stored, extent, &entry.progress, output})
 		if errors.Is(err, errAssetChecksum) {
 			return fmt.Errorf("%w: %w", imagefile.ErrInvalid, err)
 		}

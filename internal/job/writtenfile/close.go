@@ -14,13 +14,12 @@ import (
 
 // Close closes file, and returns once every copy of its descriptor is closed too. Its mode must let the owner read it.
 func Close(file *os.File) error {
-	reader, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd()))
+	// os.Open would add five system calls for each file of an image.
+	reader, err := unix.Open(fmt.Sprint("/proc/self/fd/", file.Fd()), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err != nil {
-		return errors.Join(err, file.Close())
+		return errors.Join(fmt.Errorf("reopen %s: %w", file.Name(), err), file.Close())
 	}
-	defer reader.Close()
+	defer unix.Close(reader)
 	// The copies share the exclusive lock, which ends with the last of them.
-	return errors.Join(
-		unix.Flock(int(file.Fd()), unix.LOCK_EX), file.Close(), unix.Flock(int(reader.Fd()), unix.LOCK_SH),
-	)
+	return errors.Join(unix.Flock(int(file.Fd()), unix.LOCK_EX), file.Close(), unix.Flock(reader, unix.LOCK_SH))
 }
