@@ -3,10 +3,7 @@
 // All integers are little-endian:
 //
 //	segment: "MBWL" | version u32 | number u64 | salt u64 | previous segment's length u64 | 0 u32 | CRC-32C u32 | frames
-//	frame:   salt+offset+encoding u64 | CRC-32C of the rest u32 | payload length u32 | payload | zeros to a multiple of 8
-//
-// The encoding is 0 for a raw payload and 1 for an S2 block, and is also the initial value of the CRC.
-// A job's results shrink to 40%; see journal/writes-beside-jobs.md.
+//	frame:   salt+offset u64 | CRC-32C of the rest u32 | payload length u32 | payload | zeros to a multiple of 8
 //
 // The salt is random for each use of a file, so neither the old contents of a recycled file nor
 // a payload can pass for a frame. Each frame is synced before the next is written. A crash can
@@ -20,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -39,7 +37,7 @@ const (
 	maxSpareCount = 32
 	// zeroFillsPerSegment is the number of steps in which a new segment is filled ahead of its frames.
 	zeroFillsPerSegment = 32
-	// maxRetainedBufferBytes bounds each encoding buffer kept between frames.
+	// maxRetainedBufferBytes bounds the encoding buffer kept between frames.
 	maxRetainedBufferBytes = 4 << 20
 )
 
@@ -65,10 +63,8 @@ type Log struct {
 	offset int
 	// writtenBytes is the size of the file, all of whose blocks have been written at some time.
 	writtenBytes int
-	// uncompressedBytes is what offset would be without compression. It ends a segment, which bounds the memory of its replay.
-	uncompressedBytes int
-	encoder           frameEncoder
-	failure           error
+	buffer       []byte
+	failure      error
 
 	mutex    sync.Mutex
 	segments []uint64
@@ -119,24 +115,19 @@ func replaySegments(fs vfs.FS, directory string, segmentBytes int, replay func(p
 			damage = append(damage, fmt.Sprintf("%s: the preceding segment has %d valid bytes, expected %d", path, len(contents), header.previousLength))
 		}
 		end := segmentHeaderBytes
-		log.uncompressedBytes = end
 		for offset := end; offset < len(data); {
-			payload, frameBytes, err := decodeFrame(data, header.salt, offset)
-			if frameBytes == 0 {
+			payload, intact := decodeFrame(data, header.salt, offset)
+			if !intact {
 				offset += frameAlignment
 				continue
 			}
 			if offset != end {
 				damage = append(damage, fmt.Sprintf("%s: bytes %d to %d are invalid", path, end, offset))
 			}
-			if err == nil {
-				err = replay(payload)
-			}
-			if err != nil {
+			if err := replay(payload); err != nil {
 				return nil, nil, fmt.Errorf("%s at offset %d: %w", path, offset, err)
 			}
-			log.uncompressedBytes += computeFrameBytes(len(payload))
-			offset += frameBytes
+			offset += computeFrameBytes(len(payload))
 			end = offset
 		}
 		log.header, contents = header, data[:end]
@@ -184,22 +175,28 @@ func (l *Log) Append(payload Payload) (segment uint64, err error) {
 
 func (l *Log) writeFrame(payload Payload) error {
 	payloadBytes := payload.SizeVT()
-	uncompressedBytes := computeFrameBytes(payloadBytes)
-	if l.offset > segmentHeaderBytes && l.uncompressedBytes+uncompressedBytes > l.segmentBytes {
+	if payloadBytes > math.MaxUint32 {
+		return fmt.Errorf("frame of %d bytes exceeds the limit of %d", payloadBytes, math.MaxUint32)
+	}
+	frameBytes := computeFrameBytes(payloadBytes)
+	if l.offset > segmentHeaderBytes && l.offset+frameBytes > l.segmentBytes {
 		if err := l.startSegment(); err != nil {
 			return err
 		}
 	}
-	frame, err := l.encoder.encodeFrame(payload, payloadBytes, l.header.salt, l.offset)
-	if err != nil {
+	frame := slices.Grow(l.buffer[:0], frameBytes)[:frameBytes]
+	if cap(frame) <= maxRetainedBufferBytes {
+		l.buffer = frame
+	}
+	if _, err := payload.MarshalToSizedBufferVT(frame[frameHeaderBytes : frameHeaderBytes+payloadBytes]); err != nil {
 		return err
 	}
-	l.fillAhead(l.offset + len(frame))
+	encodeFrameHeader(frame, payloadBytes, l.header.salt, l.offset)
+	l.fillAhead(l.offset + frameBytes)
 	if _, err := l.file.Write(frame); err != nil {
 		return err
 	}
-	l.offset += len(frame)
-	l.uncompressedBytes += uncompressedBytes
+	l.offset += frameBytes
 	return l.file.SyncData()
 }
 
@@ -217,7 +214,6 @@ func (l *Log) startSegment() error {
 	if err := l.installSegment(header, header.encode()); err != nil {
 		return err
 	}
-	l.uncompressedBytes = l.offset
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments = append(l.segments, header.number)

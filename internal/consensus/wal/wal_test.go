@@ -29,11 +29,9 @@ func (p bytesPayload) SizeVT() int { return len(p) }
 
 func (p bytesPayload) MarshalToSizedBufferVT(buffer []byte) (int, error) { return copy(buffer, p), nil }
 
-// buildPayload returns up to three blocks that depend only on number. All, half or none of its bytes are random.
+// buildPayload returns up to three blocks that depend only on number.
 func buildPayload(number int) bytesPayload {
-	body := bytes.Repeat([]byte{byte(number + 1)}, number*2711%12000)
-	_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(body[:len(body)*(number%3)/2])
-	return append(binary.LittleEndian.AppendUint32(nil, uint32(number)), body...)
+	return append(binary.LittleEndian.AppendUint32(nil, uint32(number)), bytes.Repeat([]byte{byte(number + 1)}, number*2711%12000)...)
 }
 
 func openLog(t *testing.T, fs vfs.FS) (log *Log, numbers []int, damage []string) {
@@ -110,17 +108,13 @@ func TestDamageIsReportedAndSkipped(t *testing.T) {
 	log, _, _ := openLog(t, disk)
 	var numbers []int
 	frameEnds := map[uint64]int{}
-	var lastFrameOffset int
 	for number := range 16 {
-		lastFrameOffset = log.offset
 		appendPayload(t, log, number)
-		if frameEnds[log.header.number] == 0 {
-			lastFrameOffset = segmentHeaderBytes
-		}
 		frameEnds[log.header.number] = log.offset
 		numbers = append(numbers, number)
 	}
 	require.Greater(t, len(log.segments), 2)
+	lastFrameOffset := log.offset - computeFrameBytes(len(buildPayload(15)))
 	for _, segment := range log.segments {
 		path := log.getPath(segment, segmentSuffix)
 		for offset := 0; offset < frameEnds[segment]; offset += 1 + offset/20 {
@@ -140,37 +134,6 @@ func TestDamageIsReportedAndSkipped(t *testing.T) {
 	require.NoError(t, disk.Remove(log.getPath(log.segments[1], segmentSuffix)))
 	_, _, damage := openLog(t, disk)
 	require.Len(t, damage, 1)
-}
-
-func TestOnlyLargeRepetitivePayloadsAreCompressed(t *testing.T) {
-	log, _, _ := openLog(t, vfs.NewMem())
-	for number, isCompressed := range []bool{1: false, 2: false, 3: true, 4: true} {
-		offset := log.offset
-		appendPayload(t, log, number)
-		require.Equal(t, isCompressed, log.offset-offset < len(buildPayload(number)), "payload %d", number)
-	}
-}
-
-func TestSegmentBoundsItsUncompressedBytes(t *testing.T) {
-	const compressibleNumber = 3
-	disk := vfs.NewMem()
-	frameCountPerSegment := testSegmentBytes / len(buildPayload(compressibleNumber))
-	for index := range 3 * frameCountPerSegment {
-		log, _, _ := openLog(t, disk)
-		require.EqualValues(t, 1+index/frameCountPerSegment, appendPayload(t, log, compressibleNumber), "frame %d", index)
-	}
-}
-
-func TestChecksumCoversTheEncoding(t *testing.T) {
-	for _, number := range []int{2, 3} {
-		payload := buildPayload(number)
-		frame, err := new(frameEncoder).encodeFrame(payload, len(payload), 0, 0)
-		require.NoError(t, err)
-		frame[0] ^= encodingS2
-		_, frameBytes, err := decodeFrame(frame, 0, 0)
-		require.NoError(t, err)
-		require.Zero(t, frameBytes, "payload %d", number)
-	}
 }
 
 func newLogWithUnreadableSegment(t *testing.T) vfs.FS {
