@@ -104,7 +104,7 @@ func OpenHost(config Config) (*Host, error) {
 	config.PacedByteRate = cmp.Or(config.PacedByteRate, defaultPacedByteRate)
 	config.StateHashInterval = cmp.Or(config.StateHashInterval, DefaultStateHashInterval)
 
-	disk := &spaceWaitingFS{FS: config.FS, logger: config.Logger, tableSlots: newTableSlots()}
+	disk := &spaceWaitingFS{FS: config.FS, logger: config.Logger, tableSlots: newTableSlots(computeMemtableBytes(config.CacheBytes))}
 	config.FS = disk
 
 	logDirectory := config.FS.PathJoin(config.Directory, "log")

@@ -160,6 +160,7 @@ func (a *applier) commitIfDue(d *database, isForced bool) error {
 	}
 	committedBatchCount.Add(1)
 	committedRowCount.Add(int64(a.batch.Count()))
+	a.group.host.disk.tableSlots.diskPacer.recordCommit(a.batch.Len(), int(a.batch.Count()))
 	if err := a.batch.Commit(pebble.NoSync); err != nil {
 		return err
 	}

@@ -27,7 +27,9 @@ const (
 	// A memtable is a share of the host's cache, within bounds. Each group reserves two, so 16 groups leave a third of the cache.
 	cacheBytesPerMemtableByte          = 48
 	minMemtableBytes, maxMemtableBytes = 8 << 20, 32 << 20
-	bloomBitsPerKey                    = 10
+	// Pebble stalls the writes of a database that has memtableStallCount full memtables.
+	memtableStallCount = 4
+	bloomBitsPerKey    = 10
 	// flushTimeout bounds the wait for a flush, which Pebble retries forever on a full disk.
 	flushTimeout = 30 * time.Second
 
@@ -106,7 +108,7 @@ func (s *store) getPath(name string) string { return s.fs.PathJoin(s.directory, 
 func NewDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
 		DisableWAL: true, FormatMajorVersion: pebble.FormatTableFormatV6,
-		MemTableSize: maxMemtableBytes, MemTableStopWritesThreshold: 4,
+		MemTableSize: maxMemtableBytes, MemTableStopWritesThreshold: memtableStallCount,
 		L0CompactionThreshold: 8, L0StopWritesThreshold: 64,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 2 },
 	}
@@ -115,6 +117,10 @@ func NewDatabaseOptions() *pebble.Options {
 	// The other levels inherit the filter.
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey)
 	return options
+}
+
+func computeMemtableBytes(cacheBytes int64) int {
+	return int(min(max(cacheBytes/cacheBytesPerMemtableByte, minMemtableBytes), maxMemtableBytes))
 }
 
 // checkPebbleVersion precedes pebble.Open, whose error for a newer format cannot be told from damage.
@@ -136,7 +142,7 @@ func (s *store) openDatabase(name string) (*database, error) {
 	d := &database{onDamage: func() { s.group.applier.tasks.Push(applyTask{}) }}
 	d.ctx, d.cancel = context.WithCancel(context.Background())
 	options := NewDatabaseOptions()
-	options.MemTableSize = uint64(min(max(s.group.host.config.CacheBytes/cacheBytesPerMemtableByte, minMemtableBytes), maxMemtableBytes))
+	options.MemTableSize = uint64(computeMemtableBytes(s.group.host.config.CacheBytes))
 	logger := databaseLogger{libraryLogger{s.group.logger}, s.group.host}
 	options.FS, options.Cache, options.Logger = databaseFS{s.fs, logger}, s.group.host.cache, logger
 	options.EventListener = &pebble.EventListener{

@@ -28,10 +28,11 @@ const (
 type tableSlots struct {
 	flushes, compactions chan struct{}
 	pacer                *compactionPacer
+	diskPacer            *diskPacer
 }
 
-func newTableSlots() tableSlots {
-	return tableSlots{flushes: newSlots(), compactions: newSlots(), pacer: new(compactionPacer)}
+func newTableSlots(memtableBytes int) tableSlots {
+	return tableSlots{flushes: newSlots(), compactions: newSlots(), pacer: new(compactionPacer), diskPacer: newDiskPacer(memtableBytes)}
 }
 
 // newSlots returns the semaphore of one kind of background work.
@@ -50,7 +51,7 @@ func (s tableSlots) createTable(category vfs.DiskWriteCategory, create func() (v
 		release()
 		return nil, err
 	}
-	table := &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), releaseSlot: release}
+	table := &tableFile{File: file, buffer: bufio.NewWriterSize(file, tableBufferBytes), releaseSlot: release, diskPacer: s.diskPacer}
 	if category == compactionCategory {
 		table.pacer, table.sliceStart = s.pacer, time.Now()
 	}
@@ -63,12 +64,18 @@ type tableFile struct {
 	vfs.File
 	buffer      *bufio.Writer
 	releaseSlot func()
+	diskPacer   *diskPacer
 	// pacer is nil unless a compaction writes the table.
 	pacer      *compactionPacer
 	sliceStart time.Time
 }
 
 func (f *tableFile) Write(data []byte) (int, error) {
+	if len(data) > f.buffer.Available() {
+		delay := f.diskPacer.reserveWrite()
+		time.Sleep(delay)
+		f.sliceStart = f.sliceStart.Add(delay)
+	}
 	if f.pacer != nil {
 		f.sliceStart = f.pacer.pauseIfDue(f.sliceStart)
 	}

@@ -109,7 +109,7 @@ func (l *eventLoop) runLogWriter() {
 			logFrameCount.Add(1)
 			l.syncStartTime.Store(new(time.Now()))
 			segment, err = l.wal.Append(&frame)
-			l.syncStartTime.Store(nil)
+			l.host.disk.tableSlots.diskPacer.recordSync(*l.syncStartTime.Swap(nil))
 		}
 		clear(frame.Records)
 		frame.Records = frame.Records[:0]
