@@ -30,3 +30,31 @@ Each leader encoded it in its Raft loop, which made the loop late and the host [
 
 `TestLeaderDoesNotRepeatAppendsThatAReplicaRefuses` writes 34 MB past a stalled witness, which then catches up slowly. In three runs each, with a stall of 3 s, the witness refused 337, 321 and 378 MB before, and 1.0, 1.8 and 1.5 MB after.
 `raft_refused_entry_bytes` counts them.
+
+The elections were timeouts: a leader's host kept running, and all its followers lost it at once. They ended in the second cluster in the minute in which the traffic did.
+The probable cause is that heartbeats were lost or queued behind that traffic in the machine's network; no packet trace shows it. Each was followed by a transfer back, 2 s later.
+A new leader has only 32 MiB of log for a follower instead of 128, so the changes of leader probably caused the first snapshots too.
+
+## No key filter after a snapshot
+
+A replica builds its key filter by a scan, which shares one turn with the host's other shards and idles for three times as long as each step took. On a saturated host a step's time includes its wait for a core.
+Five minutes after the writes, nine of a witness's 16 shards were still filling theirs. The fills had 7% of its CPU time, and Pebble lookups 51%, two thirds of them for fences. On the servers that kept up, fences took 2 to 4%.
+A replica that lags now fills without pauses. The gain was not measured by itself; the profile bounds it at half of the time to catch up.
+
+## Most hosts slow
+
+A slow host sheds its work, which lowers the median with which the others compare themselves and raises their load. With hold-downs of 2 and then 8 minutes, every server of both clusters was marked at some time,
+and at the end four of six were, a whole site among them. The cluster's own detector has a rule against that, but `late_ticks` bypassed it. The marks alone did little harm: with at least two of one site's three marked, before the resends began, the p99 was 273 and 365 ms.
+
+| Option | Verdict (reasoned) |
+| --- | --- |
+| A host does not declare itself slow if half of its site has | A stale hold-down of up to 30 minutes would block a host that is really slow |
+| All of the site return at once | It also loads the one that is really slow |
+| They return in the order of their late ticks, until at most half are slow, and cannot declare again for 2 minutes | Chosen; `internal/consensus/slow_site.go` |
+
+The cost: of two hosts in three that both lose their CPU, only one is relieved, and they may alternate every 2 minutes. Unit tests cover the rule; its effect on latency was not measured.
+
+## What remains
+
+A witness applies every entry of every shard, so it needs one to two of those machines' cores at this rate. One that has less stays behind while the load lasts, and takes a snapshot of a shard whenever it is 128 MiB behind.
+Snapshots are not paced. They were 2% of the CPU time of the one server whose profile shows one.

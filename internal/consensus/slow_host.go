@@ -46,6 +46,7 @@ type hostHealth struct {
 	outlierStart, outlierDeadline time.Duration
 	slowHoldDown                  holdDown
 	peerHealth                    map[rpc.NodeID]peerHealth
+	siteHealth
 }
 
 type peerHealth struct {
@@ -79,6 +80,9 @@ func (h *hostHealth) recordTick(isLate bool, minLateTickCount uint32, now time.D
 
 // recordOutlier reports whether the host is slow.
 func (h *hostHealth) recordOutlier(now time.Duration) (isSlow bool) {
+	if now < h.suspensionEnd {
+		return false
+	}
 	if now >= h.outlierDeadline {
 		h.outlierStart = now
 	}
@@ -96,6 +100,7 @@ func (l *eventLoop) tickHealth(dueTime time.Time) {
 		l.host.config.Logger.Warn("node is slower than its peers, and hands over its leaderships and leases",
 			"late_tick_count", l.countLateTicks(), "hold_down", l.slowHoldDown.duration)
 	}
+	l.tickSiteHealth()
 	l.isDeclaredSlow.Store(l.slowHoldDown.isActive(l.now))
 }
 
