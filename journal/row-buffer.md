@@ -60,6 +60,36 @@ No option of Pebble changed that by more than the noise. Each group of rows ran 
 
 The last needs a checkpoint of the log every 384 MiB instead of 128. It was not taken, because a restart would replay three times as much.
 
+## The key filter's false positives
+
+On [six real servers](write-limits.md) with deletes, lookups of absent keys that the filter had let pass were about 2% of a server and 7% of its appliers, in the seventh minute. A write with its deletion looks for six
+absent fences, and a false positive costs a lookup in [each period](fence-periods.md), so that share rises for an hour. No benchmark had run that long.
+
+| Keys in a word; bits for a key | False positives when two thirds full; full (simulated) | `BenchmarkApplyChurn`, 57 simulated minutes: CPU, µs | Lookups' share |
+| --- | --- | --- | --- |
+| 8; 4 | 1.2%; 3.4% | 69.4, 69.6, 69.5 | 11.9% |
+| **5; 5** | 0.24%; 0.8% | 64.1, 63.1, 63.5 | 4.9% |
+| 4; 6 | 0.11%; 0.4% | Not run | |
+
+Each pair ran at the same time on two cores. Over 16 simulated minutes, one pair gave 58.4 and 55.2. The filter of a full shard grows from 28 to 45 MB, without its fences.
+
+## What stands in the way
+
+The aims of 0.6 and 0.4 stay missed. These are shares of the profiles of 24 four-core servers with all roles at 60,000 PUTs a second, where a write took 620 µs of the processes.
+
+| Part | Share | Its largest item |
+| --- | --- | --- |
+| Applying, on five replicas | 28.5% | The memtable's skip list, 5.4% |
+| The S3 handler | 18% | The signature, 2% |
+| `net/http` outside it | 12% | The reply's system call, 2.5% |
+| Calls between nodes, with TLS | 15% | Reading and decrypting frames, 4% |
+| The Raft loop and log; the stores' appends | 6%; 4% | Socket writes, 1%; `pwrite`, 1% |
+| The Go scheduler; the collector | 5%; 3% | |
+| Maintenance's queries | 4% | |
+
+Removing the largest item of every part would leave 0.84 of the cost. `GOMAXPROCS=32` instead of 6, on six cores at 1,500 writes a second, changed the gateway's CPU by 2% and the metadata's by 1% (one run each).
+That does not test the guess about idle threads, which needs idle cores.
+
 ## Tried or considered, and not kept
 
 The first three ran beside an unchanged cluster on the same four cores, once each, at 1,400 PUTs a second. That rate is too low to show a few percent. CPU of gateway, metadata and storage for each PUT, in µs:

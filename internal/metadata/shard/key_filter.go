@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// A full filter has keysPerWord keys in each 64-bit word, and 3% of false positives.
-	keysPerWord = 8
+	// A full filter has keysPerWord keys in each 64-bit word, and 0.8% of false positives. A write and its deletion look
+	// for six absent fences, and a false positive costs a lookup in each period.
+	keysPerWord = 5
 	// A filter's capacity is 1.5 times the shard's objects and 3 times the fences that its predecessor began with,
 	// and at least minFilterCapacity. Deleted keys count until it is replaced.
 	minFilterCapacity = 1 << 19
@@ -34,7 +35,7 @@ var (
 	scannedTables = [...]byte{tablePeriodFence, tableFence, tableObject}
 )
 
-// KeyFilter is a Bloom filter that keeps the four bits of a key in one word. It is safe for concurrent use.
+// KeyFilter is a Bloom filter that keeps the five bits of a key in one word. It is safe for concurrent use.
 type KeyFilter struct {
 	seed     maphash.Seed
 	words    []atomic.Uint64
@@ -52,7 +53,7 @@ func newKeyFilter(capacity int64) *KeyFilter {
 func (f *KeyFilter) locateKey(key []byte) (word *atomic.Uint64, mask uint64) {
 	hash := maphash.Bytes(f.seed, key)
 	index, _ := bits.Mul64(hash, uint64(len(f.words)))
-	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63)
+	return &f.words[index], 1<<(hash&63) | 1<<(hash>>6&63) | 1<<(hash>>12&63) | 1<<(hash>>18&63) | 1<<(hash>>24&63)
 }
 
 func (f *KeyFilter) addKey(key []byte) {

@@ -130,3 +130,17 @@ func TestRetriesFindTheirFencesAcrossFilterRotations(t *testing.T) {
 	}
 	sendPuts(1, invocationCount, 2, metadatapb.Code_CODE_ALREADY_APPLIED)
 }
+
+func TestFullKeyFilterHasFewFalsePositives(t *testing.T) {
+	filters := keyFilters{current: newKeyFilter(minFilterCapacity)}
+	for id := range uint64(minFilterCapacity) {
+		filters.addKey(makeRefusalKey(id))
+	}
+	falsePositiveCount := 0
+	for id := range uint64(minFilterCapacity) {
+		if !filters.isAbsent(makeRefusalKey(minFilterCapacity + id)) {
+			falsePositiveCount++
+		}
+	}
+	require.Less(t, falsePositiveCount, minFilterCapacity/100)
+}
