@@ -75,5 +75,8 @@ Each was a temporary switch of a few lines.
 - **The completion of a multipart upload limits its rate.** Each node reads all parts from the disk again, after the last one has arrived. Without that, `bench transfer` reached 810 MB/s against 566, and `cp` 754 against 553.
   It stays, because it is what finds a part that was damaged before the version is confirmed. Verifying each part behind its commit, and again only if the upload is old, would overlap it, and miss damage in between.
 - **Wake-ups.** By the code, each chunk wakes several threads of a store, and each blocking disk call keeps the runtime's monitor polling. Asynchronous disk I/O through the poller is the next thing to try.
+  In a later `perf` profile of `cp` on six cores, that thread was 13% of the stores' CPU for an upload and 7% for a download, and the completion's second read 18%.
+- **Idle metadata nodes** are 15% of both figures. Seven of them use 0.84 cores for 1,200 messages and 10,300 context switches a second: 36% is the runtime's monitor thread, 31% its scheduler and poller, and 5% the reading of `/proc/stat`.
+  Fewer heartbeats would slow the detection of failures, and the thread [cannot be slowed](runtime-wakeups.md) without a privilege.
 - **Files.** An object of 6.7 MB costs the stores 2 s more for each GB than one large object: four files and their syncs for each copy. About a third of that is ext4 without a journal skipping recently deleted inodes.
 - **AES.** `crypto/tls` does not use VAES, and takes no other cipher implementation. Kernel TLS would also save its copies, but these kernels lack it. Neither was measured.

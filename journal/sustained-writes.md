@@ -74,3 +74,30 @@ Every key read back was right, and `fsck` was clean. Version 1, alternating at t
 - A pause counts as one late tick, so a resumed host is not [slow](slow-hosts.md), and gets its leaders back while it still works off its backlog.
 
 During the five minutes, reconciliation logged "missing or corrupt copies" on every server, once with 26 unrestored. The logged example was absent from both holders, as a blob that has just been deleted is. We did not confirm that for each.
+
+## Ten minutes on a stand-in
+
+At 893779f0, six groups of processes on four cores each of one machine, with tmpfs and 16 shards, ran
+`bench write --size 4096 --rate 15000 --warmup 0s --duration 10m --delete-after 30s --interval 30s` once. They confirmed 14,998 PUTs a second without an error, at a p50 of 34 ms and a p99 of 67.
+The garbage stayed at 17,000 to 26,000 copies. Three intervals had a p99 of 98 to 156 ms, while the host withheld CPU. [Real servers](write-limits.md) are slower.
+
+### Its memory is bounded
+
+A server's resident memory rose from 803 to 1,768 MB in that run, and was still rising. The guess was a leak. Two runs with a cache of 256 MiB instead of 1 GiB, so that it fills sooner,
+took a heap profile each minute. All seven nodes shared six cores, and deletions followed after 10 s.
+
+| Build and load | Resident MB of a server in each minute | Of the witness |
+| --- | --- | --- |
+| With cgo, 5,000 PUTs a second | 379, 514, 627, 653, 670, 674, 680, 681 | 492 to 813, then 780 |
+| Without, as released; 4,000 | 427, 484, 579, 591, 604, 610, 638, 647, 646, 661 | 492 to 828, level from the sixth minute |
+
+| The second run's last heap of a server, 483 MB | MB | Its bound |
+| --- | --- | --- |
+| Memtables; block cache | 176; 26 | `--metadata-cache` for both |
+| The cache of written objects | 196 | 18 MiB for each of 11 replicas |
+| Heap padding, which is not resident | 32 | Constant |
+| The index of stored copies | 11 | 36 bytes for each copy |
+| Raft entries, key filters and connections | 42 | [Retention](#backpressure); the objects and fences of a shard; the limit of connections |
+
+Of the 26 MB that the heap grew in its last four minutes, 22 were the block cache and 4.5 the index. The collector adds at least 128 MB. So a cache of 1 GiB should level at 1.5 GB and what connections and `malloc` take,
+and on real servers it did, at 1.75 GB from the sixth minute. A lagging replica adds the log that its leaders keep: a server then had 2.6 GB. No run lasted a day; the fences, which are the slowest to level, do so after 68 minutes.
