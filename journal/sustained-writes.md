@@ -83,7 +83,7 @@ The garbage stayed at 17,000 to 26,000 copies. Three intervals had a p99 of 98 t
 
 ### Its memory is bounded
 
-A server's resident memory rose from 803 to 1,768 MB in that run, and was still rising. The guess was a leak. Two runs with a cache of 256 MiB instead of 1 GiB, so that it fills sooner,
+A server's resident memory rose from 803 to 1,768 MB in that run, and was still rising. The guess was a leak. Two runs with a cache of only 256 MiB, so that it fills sooner,
 took a heap profile each minute. All seven nodes shared six cores, and deletions followed after 10 s.
 
 | Build and load | Resident MB of a server in each minute | Of the witness |
@@ -99,5 +99,5 @@ took a heap profile each minute. All seven nodes shared six cores, and deletions
 | The index of stored copies | 11 | 36 bytes for each copy |
 | Raft entries, key filters and connections | 42 | [Retention](#backpressure); the objects and fences of a shard; the limit of connections |
 
-Of the 26 MB that the heap grew in its last four minutes, 22 were the block cache and 4.5 the index. The collector adds at least 128 MB. So a cache of 1 GiB should level at 1.5 GB and what connections and `malloc` take,
-and on real servers it did, at 1.75 GB from the sixth minute. A lagging replica adds the log that its leaders keep: a server then had 2.6 GB. No run lasted a day; the fences, which are the slowest to level, do so after 68 minutes.
+Of the 26 MB that the heap grew in its last four minutes, 22 were the block cache and 4.5 the index. The collector adds at least 128 MB. So a server should level at about 0.5 GB above its cache.
+A real one with 16 GB, for which the default cache is 1.3 GiB, was level at 1.75 GB from the sixth minute. The stand-in's run was not repeated. A lagging replica adds the log that its leaders keep: a server then had 2.6 GB. No run lasted a day; the fences, which are the slowest to level, do so after 68 minutes.
