@@ -19,6 +19,9 @@ import (
 const (
 	// maxFirstWorkerCount workers start before anything is known of them.
 	maxFirstWorkerCount = 4
+	// Workers of short tasks get this share of the launch slots: five for four cores. More of them only evict one
+	// another from the processor's caches.
+	shortTaskWorkerPercent = 62
 	// A worker is no longer started after maxStartFailureCount failed starts in a row, or after minStartFailureCount
 	// that have taken maxFailedStartDuration together.
 	minStartFailureCount   = 3
@@ -106,7 +109,7 @@ func (w *workerStage) countUsefulWorkers(j *jobState, launchLimit int) int {
 	case remaining < w.startDuration:
 		return firstCount
 	case taskDuration < shortTaskDuration:
-		return max(firstCount, launchLimit)
+		return max(firstCount, (shortTaskWorkerPercent*launchLimit+99)/100)
 	}
 	return math.MaxInt
 }

@@ -18,7 +18,7 @@ func TestOnlyUsefulWorkersStart(t *testing.T) {
 	}{
 		"nothing is known":             {expectedCount: maxFirstWorkerCount},
 		"slow start and short tasks":   {time.Second, time.Hour, time.Millisecond, 1 << 20, maxFirstWorkerCount},
-		"the same job much later":      {2 * time.Hour, time.Hour, time.Millisecond, 1 << 20, 16},
+		"the same job much later":      {2 * time.Hour, time.Hour, time.Millisecond, 1 << 20, 10},
 		"slow start and longer tasks":  {time.Second, time.Hour, 10 * time.Hour, 1 << 20, unlimited},
 		"workers that fill the memory": {time.Hour, time.Second, time.Hour, 10 << 30, 6},
 	} {
