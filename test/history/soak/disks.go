@@ -8,13 +8,18 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/devcluster"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-const maxFlipsPerFile = 4
+const (
+	maxFlipsPerFile = 4
+	// taskExitTimeout bounds how long a task may outlive its killed node.
+	taskExitTimeout = 30 * time.Second
+)
 
 // damageDisk changes the data directory of a killed node, and waits until the node has been repaired.
 func (r *run) damageDisk(node devcluster.NodeStatus, damage func(directory string) error) error {
@@ -126,8 +131,17 @@ func editFiles(directory string, edit func(data []byte)) error {
 			return err
 		}
 		edit(data)
-		return errors.Join(os.Chmod(path, 0o600), os.WriteFile(path, data, 0o600), os.Chmod(path, info.Mode()))
+		return errors.Join(os.Chmod(path, 0o600), overwriteFile(path, data), os.Chmod(path, info.Mode()))
 	})
+}
+
+// overwriteFile waits for the tasks that execute path. They exit after their killed node, at idle priority.
+func overwriteFile(path string, data []byte) error {
+	for deadline := time.Now().Add(taskExitTimeout); ; time.Sleep(10 * time.Millisecond) {
+		if err := os.WriteFile(path, data, 0o600); !errors.Is(err, syscall.ETXTBSY) || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // emptyWitnessDuringCut lets one data site and the witness commit entries that the other site lacks. The witness then
