@@ -6,10 +6,8 @@ import (
 	"errors"
 	"io"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -18,7 +16,6 @@ import (
 	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // A large asset, a shared copy, or the stream of an image, spreads through one tree in each site. The site's holder orders the nodes as they ask, and each node
@@ -72,8 +69,6 @@ type assetProgress struct {
 	hasFailed bool
 	// changed is closed at the next update. It is nil if nobody waits.
 	changed chan struct{}
-	// lastChildRead is in Unix nanoseconds.
-	lastChildRead atomic.Int64
 }
 
 func (p *assetProgress) update(path string, size int64, hasFailed bool) {
@@ -121,11 +116,6 @@ func (p *assetProgress) readChunk(ctx context.Context, offset int64) (chunkpool.
 // copyFile writes the first size bytes of the file to output, as they arrive.
 func (p *assetProgress) copyFile(ctx context.Context, size int64, output io.Writer) error {
 	for offset := int64(0); offset < size; {
-		for runtime.GOMAXPROCS(0) <= 2 && os.Getenv("MOBULA_CHILDREN_FIRST") != "" && time.Since(time.Unix(0, p.lastChildRead.Load())) < 300*time.Millisecond {
-			if err := wait.Sleep(ctx, 50*time.Millisecond); err != nil {
-				return err
-			}
-		}
 		chunk, err := p.readChunk(ctx, offset)
 		if err != nil {
 			return err
@@ -160,7 +150,6 @@ func (c *assetCache) registerMethods(ctx context.Context, transport *rpc.Transpo
 		} else if progress == nil {
 			return nil, rpc.Attachment{}, rpc.Errorf(rpc.Absent, "the asset is not cached")
 		}
-		progress.lastChildRead.Store(time.Now().UnixNano())
 		ctx, cancel := context.WithTimeout(ctx, assetWindowSize*assetChunkTimeout)
 		defer cancel()
 		chunk, err := progress.readChunk(ctx, request.Offset)
