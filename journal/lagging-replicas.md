@@ -39,7 +39,9 @@ A new leader has only 32 MiB of log for a follower instead of 128, so the change
 
 A replica builds its key filter by a scan, which shares one turn with the host's other shards and idles for three times as long as each step took. On a saturated host a step's time includes its wait for a core.
 Five minutes after the writes, nine of a witness's 16 shards were still filling theirs. The fills had 7% of its CPU time, and Pebble lookups 51%, two thirds of them for fences. On the servers that kept up, fences took 2 to 4%.
-A replica that lags now fills without pauses. The gain was not measured by itself; the profile bounds it at half of the time to catch up.
+
+Filling without pauses while a replica lags was not enough. On a 1-core witness the fills then had 1% of the CPU time and fences 29%, probably because each step of a few milliseconds passed the turn on, and the next waited behind 16 appliers.
+A lagging replica now keeps its turn until its filter is complete, which takes at most one core. That gain was not measured; the profiles bound it at half of the time to catch up.
 
 ## Most hosts slow
 
@@ -54,7 +56,24 @@ and at the end four of six were, a whole site among them. The cluster's own dete
 
 The cost: of two hosts in three that both lose their CPU, only one is relieved, and they may alternate every 2 minutes. Unit tests cover the rule; its effect on latency was not measured.
 
+## The same load again
+
+At commit 14c21843, which has the append window but not the rule for a site or the kept turn. One run each, on machines of different speeds.
+
+| Witness | Version | It receives, MB/s | Writes |
+| --- | --- | --- | --- |
+| 2 cores, 26 to 30% idle; two clusters | With the window | | 14,998 and 14,943 a second, p99 439 and 1,133 ms |
+| 1 core, lagging from minute 3 | Without | 39 on average, 55 to 90 around minute 9 | 7,300 to 9,700 a second from 510 s on |
+| 1 core, lagging from minute 3 | With | 4 | 7,300 to 10,500 a second from 450 s on. The witness was idle 2 minutes after the writes; without the window it was still saturated after 3.5 |
+
+So the resends are gone, and the collapse is not. The second guess was again the snapshots, and the timelines refute that too. One cluster installed five of them in half a minute while it wrote 14,500 a second with a p99 of 533 ms.
+In the other the witness's traffic rose 24 s after the collapse had begun. Sending them took at most 4% of a server's CPU time.
+
+Both collapses began in the 4 s in which the hypervisor's share of a leading server rose to 40 to 48%. Two of the other site's three servers were then avoided as slow, so the third received 62 MB/s of copies instead of 27.
+From there all gateways refused requests, as in [the earlier collapses](sustained-writes.md#two-collapses-on-six-servers-unsolved).
+
 ## What remains
 
-A witness applies every entry of every shard, so it needs one to two of those machines' cores at this rate. One that has less stays behind while the load lasts, and takes a snapshot of a shard whenever it is 128 MiB behind.
-Snapshots are not paced. They were 2% of the CPU time of the one server whose profile shows one.
+- A lagging witness acknowledges nothing in time, like a dead one. With a slow server in each site, the shards that have both need one of them for a majority. A cluster whose witness kept up lost 30 to 39% of two servers of one site, and only dipped. No run separates the witness's part from the hypervisor's.
+- The log that replicas retain for a lagging one was 360 MB of one server's heap. The garbage collector took 5 to 10% of those servers' CPU time, and 3% in a cluster whose witness kept up.
+- A witness applies every entry of every shard, so it needs one to two of those machines' cores at this rate. One that has less stays behind while the load lasts, and takes snapshots, which are not paced.

@@ -29,7 +29,7 @@ func (s *Server) fillKeyFilters(ctx context.Context, local *replica) {
 		filter := published.IncompleteFilter
 		// The machine drops its filter with its database.
 		for cursor := []byte{}; cursor != nil && filter != nil && ctx.Err() == nil && local.machine.GetPublished().IncompleteFilter == filter; {
-			if next, err := s.runFillStep(ctx, local, published, cursor); err == nil {
+			if next, err := s.runFillTurn(ctx, local, published, cursor); err == nil {
 				cursor = next
 			} else {
 				s.logger.Debug("filling a key filter failed", "error", err)
@@ -39,20 +39,26 @@ func (s *Server) fillKeyFilters(ctx context.Context, local *replica) {
 	}
 }
 
-// runFillStep takes turns with the host's other shards, which grow at the same rate and so fill their filters at the same time.
-func (s *Server) runFillStep(ctx context.Context, local *replica, published shard.Published, cursor []byte) (next []byte, err error) {
+// runFillTurn takes turns with the host's other shards, which grow at the same rate and so fill their filters at the same time.
+// A turn is one step and a pause. A lagging replica keeps its turn and does not pause: a snapshot leaves it without a
+// filter, and the lookups that one saves cost more than the scan. See journal/lagging-replicas.md.
+func (s *Server) runFillTurn(ctx context.Context, local *replica, published shard.Published, cursor []byte) (next []byte, err error) {
 	s.fillMutex.Lock()
 	defer s.fillMutex.Unlock()
-	var duration time.Duration
-	err = local.group.View(ctx, published.AppliedIndex, func(database *pebble.DB) (err error) {
-		start := time.Now()
-		next, err = shard.FillKeyFilter(database, published.IncompleteFilter, cursor)
-		duration = time.Since(start)
-		return err
-	})
-	// A snapshot leaves a replica without a filter, and the lookups that one saves it cost more than the scan.
-	if !local.group.GetStatus().IsLagging {
-		wait.Pause(ctx, fillIdleRatio*duration)
+	for {
+		var duration time.Duration
+		err = local.group.View(ctx, published.AppliedIndex, func(database *pebble.DB) (err error) {
+			start := time.Now()
+			cursor, err = shard.FillKeyFilter(database, published.IncompleteFilter, cursor)
+			duration = time.Since(start)
+			return err
+		})
+		if !local.group.GetStatus().IsLagging {
+			wait.Pause(ctx, fillIdleRatio*duration)
+			return cursor, err
+		}
+		if err != nil || cursor == nil || ctx.Err() != nil || local.machine.GetPublished().IncompleteFilter != published.IncompleteFilter {
+			return cursor, err
+		}
 	}
-	return next, err
 }
