@@ -42,7 +42,10 @@ func (s simulator) getBinaryPath() string { return filepath.Join(s.directory, "s
 
 // runSeeds runs consecutive seeds in one process. If that ends early, the last result has its panic as a violation.
 func (s simulator) runSeeds(ctx context.Context, firstSeed uint64, count int) (results []simulation.Result, cpuTime time.Duration, err error) {
-	arguments := []string{"-results", "-delays", "-stall-timeout", "1m", "-test.timeout", "20m", "-seed", fmt.Sprint(firstSeed), "-runs", fmt.Sprint(count)}
+	arguments := []string{
+		"-test.run", "TestPromisesHoldInSimulation", "-test.timeout", "20m", "-results", "-delays", "-stall-timeout", "1m",
+		"-seed", fmt.Sprint(firstSeed), "-runs", fmt.Sprint(count),
+	}
 	process := exec.CommandContext(ctx, s.getBinaryPath(), append(arguments, s.arguments...)...)
 	process.Env = append(os.Environ(), "TMPDIR="+s.directory)
 	output, err := process.CombinedOutput()
