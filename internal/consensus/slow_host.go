@@ -37,7 +37,7 @@ var lateTickCount = counter.Get("raft_late_ticks")
 
 // hostHealth belongs to the event loop, apart from its atomic fields.
 type hostHealth struct {
-	isDeclaredSlow atomic.Bool
+	isDeclaredSlow, isOutlier atomic.Bool
 	// syncStartTime is nil between syncs.
 	syncStartTime atomic.Pointer[time.Time]
 	// lateTicks has a bit for each recent tick.
@@ -101,6 +101,7 @@ func (l *eventLoop) tickHealth(dueTime time.Time) {
 			"late_tick_count", l.countLateTicks(), "hold_down", l.slowHoldDown.duration)
 	}
 	l.tickSiteHealth()
+	l.isOutlier.Store(l.now < l.outlierDeadline)
 	l.isDeclaredSlow.Store(l.slowHoldDown.isActive(l.now))
 }
 
@@ -110,6 +111,9 @@ func (l *eventLoop) receiveHealth(from rpc.NodeID, packet *consensuspb.Packet) {
 
 // HasLateTicks reports whether the host has declared itself slow.
 func (h *Host) HasLateTicks() bool { return h.loop.isDeclaredSlow.Load() }
+
+// IsOutlier reports whether the host has had far more late ticks than its peers within the last maxOutlierGap.
+func (h *Host) IsOutlier() bool { return h.loop.isOutlier.Load() }
 
 // isHostSlow also holds for a host that the cluster has found slow.
 func (l *eventLoop) isHostSlow(id rpc.NodeID) bool {

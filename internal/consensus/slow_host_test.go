@@ -74,6 +74,12 @@ func TestGroupUsesASlowHostOnlyAsAStandby(t *testing.T) {
 				return isAvoided
 			})
 			c.write(name, "key", AllSites)
+			var host *Host
+			slow.inspect(func(r *replica) { host = r.loop.host })
+			require.True(t, host.HasLateTicks())
+			require.False(t, host.IsOutlier(), "only the hold-down is active")
+			slow.inspect(func(r *replica) { r.loop.outlierDeadline = r.loop.now + time.Hour })
+			c.waitUntil("the host is an outlier", host.IsOutlier)
 			slow.inspect(func(r *replica) { r.loop.slowHoldDown = holdDown{} })
 			c.waitUntil("the preferred replica leads again", func() bool { return slow.getStatus().Leader == preferred.id })
 		})

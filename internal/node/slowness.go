@@ -11,6 +11,7 @@ func (n *Node) fillLatencies(status *clusterpb.NodeStatus) {
 	status.SyncMilliseconds = max(n.raftSyncs.GetMilliseconds(), n.blobSyncs.GetMilliseconds())
 	if role := n.metadataRole.Load(); role != nil {
 		status.HasLateTicks = role.host.HasLateTicks()
+		status.LateTicksHaveEnded = status.HasLateTicks && !role.host.IsOutlier()
 	}
 }
 

@@ -450,8 +450,10 @@ type NodeStatus struct {
 	HasLateTicks bool `protobuf:"varint,82,opt,name=has_late_ticks,json=hasLateTicks,proto3" json:"has_late_ticks,omitempty"`
 	// The pauses of this incarnation that were too short for the liveness timeout.
 	ShortPauseCount uint32 `protobuf:"varint,83,opt,name=short_pause_count,json=shortPauseCount,proto3" json:"short_pause_count,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// has_late_ticks remains set only for its hold-down.
+	LateTicksHaveEnded bool `protobuf:"varint,84,opt,name=late_ticks_have_ended,json=lateTicksHaveEnded,proto3" json:"late_ticks_have_ended,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -643,6 +645,13 @@ func (x *NodeStatus) GetShortPauseCount() uint32 {
 		return x.ShortPauseCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetLateTicksHaveEnded() bool {
+	if x != nil {
+		return x.LateTicksHaveEnded
+	}
+	return false
 }
 
 // SingleCopies counts the blobs with fewer than two copies in the only data site, as of each shard's last scan.
@@ -1252,7 +1261,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\x12%\n" +
 	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\x12.\n" +
 	"\x13audit_start_unix_ms\x18\xbc\x05 \x01(\x03R\x10auditStartUnixMs\x124\n" +
-	"\x16audit_replaced_unix_ms\x18\xbd\x05 \x01(\x03R\x13auditReplacedUnixMs\"\xe5\a\n" +
+	"\x16audit_replaced_unix_ms\x18\xbd\x05 \x01(\x03R\x13auditReplacedUnixMs\"\x98\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -1280,7 +1289,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x1cheartbeat_delay_milliseconds\x18P \x01(\rR\x1aheartbeatDelayMilliseconds\x12+\n" +
 	"\x11sync_milliseconds\x18Q \x01(\rR\x10syncMilliseconds\x12$\n" +
 	"\x0ehas_late_ticks\x18R \x01(\bR\fhasLateTicks\x12*\n" +
-	"\x11short_pause_count\x18S \x01(\rR\x0fshortPauseCount\"|\n" +
+	"\x11short_pause_count\x18S \x01(\rR\x0fshortPauseCount\x121\n" +
+	"\x15late_ticks_have_ended\x18T \x01(\bR\x12lateTicksHaveEnded\"|\n" +
 	"\fSingleCopies\x12.\n" +
 	"\x13scanned_shard_count\x18\x01 \x01(\rR\x11scannedShardCount\x12\x1d\n" +
 	"\n" +

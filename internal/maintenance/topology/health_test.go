@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 )
 
 func TestHealthCoversTheAbilityToRunJobs(t *testing.T) {
@@ -34,4 +35,11 @@ func TestHealthCoversTheAbilityToRunJobs(t *testing.T) {
 			require.Contains(t, strings.Join(status.Problems, "; "), scenario.expectedProblem)
 		})
 	}
+}
+
+func TestLateTicksAreRecentDuringTheirHoldDown(t *testing.T) {
+	ended := &clusterpb.NodeStatus{HasLateTicks: true, LateTicksHaveEnded: true}
+	require.Equal(t, api.SlowRecently, formatSlowCause(clusterpb.Slowness_SLOWNESS_LATE_TICKS, ended))
+	require.Equal(t, "disk", formatSlowCause(clusterpb.Slowness_SLOWNESS_DISK, ended))
+	require.Equal(t, "late_ticks", formatSlowCause(clusterpb.Slowness_SLOWNESS_LATE_TICKS, &clusterpb.NodeStatus{HasLateTicks: true}))
 }

@@ -120,7 +120,7 @@ func (a *Administrator) describeNode(node *clusterpb.Node) api.NodeStatus {
 		PendingRepairCount: heartbeat.GetPendingRepairCount(), SourcelessRepairCount: heartbeat.GetSourcelessRepairCount(),
 	}
 	if slowness := a.member.GetSlowness(id); status.Live && slowness != clusterpb.Slowness_SLOWNESS_NONE {
-		status.Slow, status.SlowCause = true, strings.ToLower(strings.TrimPrefix(slowness.String(), "SLOWNESS_"))
+		status.Slow, status.SlowCause = true, formatSlowCause(slowness, heartbeat)
 	}
 	if node.IsInMaintenance() {
 		status.MaintenanceUntil = time.UnixMilli(node.MaintenanceUntilUnixMs).UTC()
@@ -211,4 +211,11 @@ func (v View) DescribeGroup(group consensus.GroupID) api.GroupStatus {
 	}
 	slices.SortFunc(status.Replicas, func(a, b api.ReplicaStatus) int { return cmp.Compare(a.Node, b.Node) })
 	return status
+}
+
+func formatSlowCause(slowness clusterpb.Slowness, heartbeat *clusterpb.NodeStatus) string {
+	if slowness == clusterpb.Slowness_SLOWNESS_LATE_TICKS && heartbeat.GetLateTicksHaveEnded() {
+		return api.SlowRecently
+	}
+	return strings.ToLower(strings.TrimPrefix(slowness.String(), "SLOWNESS_"))
 }
