@@ -39,6 +39,19 @@ The three reports found every key right. In the first cluster the p50 fell from 
 **The witness gave way first**, which the stand-in on one machine had not shown. It applies all 16 shards on two cores, while a server has two thirds of them on four. Where it fell behind,
 it received one snapshot after another, and leaderships moved up to 130 times a minute, until five minutes after the last write.
 
-## Question for a second run
+## The second run
 
 Leaders [no longer resend](lagging-replicas.md) what a lagging replica refuses. Do the writes now hold when the witness falls behind? Two clusters have a witness of two cores, and two have one of one core, which must fall behind: one of them with the earlier build.
+
+| Build; the witness's cores | Confirmed a second | p50; p99, ms | Refused; unsent | The witness received, MB/s |
+| --- | --- | --- | --- | --- |
+| 14c21843; two | 14,998 | 80; 439 | 0; 0 | 3 |
+| 14c21843; two | 14,943 | 73; 1,133 | 0; 14,925 | 2 |
+| 14c21843; one | 14,257, and 7,300 to 10,500 for the last 150 s | 135; 4,862 | 681; 359,400 | 4 |
+| 50f335b5; one | 14,417, and 7,300 to 9,700 for the last 90 s | 95; 3,441 | 403; 263,176 | 39 |
+
+The resends are gone, and **the collapse is not**. Both began when the hypervisor took 40% or more of a leading server, while two of the other site's three servers were avoided as slow, so that the third took all of that site's copies.
+
+## The third run
+
+Hold-downs now end when most of a site is slow. Does that prevent the collapse? Three clusters have a witness of two cores, and one has a witness of one.
