@@ -177,5 +177,26 @@ Eight internal packages ran with `-race`: five passed, `cluster` and `metadata` 
 With six packages of ten tests each, the suite alone raised the load average above 200 on 32 cores, and beside other work three tests missed a metadata deadline. `.ci/run` now runs five packages of seven.
 No test's limit changed. Whether that prevents those failures was not measured.
 
-A second reader found three of the changes above looser in time (`TestCohortLacksSpace`, `TestOverlappingSnapshotsAreInstantsAndStarveNoWriter`, `TestAsOrdinaryUser`), and two narrower:
-three tests of the sandbox no longer run at idle priority, and the soak no longer requires a reuse on the host.
+## Loosened tests, restored
+
+A second reader found three of the changes above looser in time, and two narrower. None of the five had a fault of the system behind it that could be found. The figures are from four busy cores.
+
+| Test | Restored | Evidence |
+| --- | --- | --- |
+| `TestCohortLacksSpace` | One wait for the group's attempts | The diagnosis was wrong: the 30 s are the file's, which already had its own wait. Beside 18 other clusters, the eight attempts took 16 to 18 s of their 60. The one timeout is unexplained |
+| `TestOverlappingSnapshotsAreInstantsAndStarveNoWriter` | One timeout for the writes and the check | It takes 5 s of 60 |
+| `TestAsOrdinaryUser` | Its 5 minutes. It still passes on `-parallel` | It takes 103 s |
+| Three tests of the sandbox | The lowest priority, which tasks have in the product | They had been changed by reading, not after a failure |
+| The soak | A reuse on the host. A second client must reuse in an image | A host whose programs change during the run rightly fails it, and the message now says so |
+
+## Two single failures of fault tests
+
+Neither log was kept, so these are causes that reproduce a failure, not proof that they caused the first one.
+
+| Test | Method | Cause | Change |
+| --- | --- | --- | --- |
+| `TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage` | 12 copies on four cores passed 139 of 139 runs. With 16, each stopped at random for up to 0.9 s, 8 of 114 failed | A hedged write left a third or fourth copy, and the nodes rightly kept it | Each site has one node during that write. 0 of 98 such runs failed |
+| `TestStorageNodeKilledMidJob` | The node runs a tenth of the time before the job: 2 of 2 failed | A slow node gets no task, so its kill causes no retry | The test kills a node that runs tasks. 2 of 2 such runs passed |
+| The same | Seven clusters and four simulations on four cores: 4 of 14 failed | The job took over 2 minutes. Its tasks were starved: even killed ones needed over 2 s to exit | None, as for K40. The failure now prints the job's last status |
+
+`simulate` and `mutants` also ran `TestLargeJob` in each process. On busy cores that took half of a mutant's 40 s, and hid a detection. They now run only the seeds.

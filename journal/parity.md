@@ -30,3 +30,12 @@ A segment's parity follows its records once a second, from the page cache, outsi
 
 Damage of more than 12 KiB in one mebibyte, or of two sectors in one stripe, is not corrected. A small copy is unprotected for its first second, and a copy whose parity a power loss has dropped until the next scrub.
 A last copy with a bad sector in its CRC file, which has about one sector in 1,700 at the mean size, is restored from its own data as before.
+
+## Under load
+
+`scripts/measure-operations MOBULA sectors` empties all storage nodes of one site, overwrites one sector in each MiB of the other site's segments, and starts the main job with the repair. So every bad sector is in a last copy.
+In one run on 32 cores, with 200,000 inputs and 4,428 sectors, the job took 9.5 s against 2.6 s, and every answer was right. None of 14,226 writes failed, their p99 was 245 ms against 101, and `fsck --verify` was clean within 40 s.
+The sectors hold wrong bytes; reads that fail with EIO are covered only by the store's own tests.
+
+The soak and the simulation have the same fault as `bad-sectors`, which detects the mutant `no-parity` in its first seed. Its first form waited up to 75 s for a file to damage, because the forced collections keep
+all small copies in the newest segment, whose parity still changes. It now stores a large copy and seals the segments first.

@@ -96,6 +96,30 @@ A flapping scheduler, and a job that was already running when its node became sl
 - **Short pauses.** A pause below the liveness timeout delays one heartbeat in six, which moves no median. A node now counts the heartbeats that were answered 0.4 to 1.2 s late, and four more than its peers' make it flap.
 - **Writes.** Only syncs were timed, and on a frozen file system it is the write that waits. A sample now includes the longest write before its sync.
 
-The second was not enough (N690). The storage node was named on the first machine and not on the second. The probable cause is that several fast syncs fit between two stalls, and the median counts syncs, not time.
-The commit "Find a disk slow if stalls fill most of its time" reports the stalls once they fill half of a second. It named the node in one run on an overloaded machine, where the old rule did not.
-It was removed because its threshold can separate two equally overloaded nodes, and its false positives were not measured. Comparing the stalled shares themselves would have no such threshold.
+## A disk that stalls in bursts
+
+The second change was not enough (N690): several fast syncs fit between two stalls, and the median counts syncs, not time.
+
+| Option | Result |
+| --- | --- |
+| Report the stalls once they fill half of a second (the commit "Find a disk slow if stalls fill most of its time") | Removed: its threshold can separate two equally overloaded nodes |
+| A median weighted by time | Not built. It jumps at the same threshold |
+| Weight every sync by its duration | Not built. The long sync of a large file would count although small syncs pass it |
+| **The stall in progress, averaged over each second** | Chosen. A stall is a time in which syncs wait and none ends. The figure grows smoothly with the stalled share, so the comparison with the peers needs no new threshold |
+
+A node reports the lower of its last two seconds, so a single stall never counts. Three alternating runs of `measure-operations MOBULA none east-storage-1:disk` on 32 cores, with every answer verified:
+
+| | Before | After |
+| --- | --- | --- |
+| Write p99 without a fault, ms | 108, 60, 54 | 101, 64, 49 |
+| With the stalls, ms | 294, 252, 192 | 55, 47, 44 |
+| Job with the stalls, s | 3.16, 2.52, 2.43 | 2.15, 2.04, 1.87 |
+| Named after the job | In the first run | In all, as `recent` |
+
+Once the node is avoided it has few syncs, so its cause can disappear while the disk still stalls. It then gets load again at the end of its hold-down, until it is found anew and held for twice as long.
+Those returns were not timed, and false positives were not counted beyond these runs.
+
+## A hold-down that kept the status degraded
+
+A soak on four busy cores failed because a metadata node had 64 late ticks once, and the status stayed `degraded` for the 2 minutes of its hold-down. Every other cause turns into `recent` when it ends.
+The heartbeat now says whether the late ticks have ended. Only the status reads that: passing the cause through the trackers' own hold-down would have been less code, but a server with all roles would then have shed its clients.
