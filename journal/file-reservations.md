@@ -148,3 +148,5 @@ The later one also has other changes of version 4, and I did not time these chan
 
 I do not know why one run with stdout took 11 s. On four cores (`scripts/bench-outputs`), 2,000 tasks with three files took 1.8, 3.9 and 3.0 s before, and 0.66, 0.79 and 0.88 s after.
 200 tasks with a file of 4 MiB took 2.8 to 3.1 s before and 2.8 to 2.9 s after, which is what stdout takes.
+
+[result-cost.md](result-cost.md) continues on 476 nodes.

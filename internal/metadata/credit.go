@@ -11,8 +11,9 @@ import (
 const (
 	// rowsPerCredit is the number of keys or copies whose row costs one credit to write or delete.
 	rowsPerCredit = 4
-	// resultBytesPerCredit charges a result with a short inline output 7 µs, and one with a stored output about twice that.
-	resultBytesPerCredit = 512
+	// resultBytesPerCredit charges a result with a short inline output 6 µs, and one with a stored output about twice that.
+	// The bytes count before their compression. See journal/result-cost.md.
+	resultBytesPerCredit = 640
 	// stepCost is that of a step of a deletion.
 	stepCost = 1024
 )

@@ -23,7 +23,7 @@ func TestOnlyACommitOfResultsIsRefusable(t *testing.T) {
 }
 
 func TestBatchIsChargedByItsBytesUpToItsResultCount(t *testing.T) {
-	for resultSize, expectedCost := range map[int]uint32{126: 25, 60_000: 100} {
+	for resultSize, expectedCost := range map[int]uint32{126: 20, 60_000: 100} {
 		batch := &metadatapb.ResultBatch{Results: slices.Repeat([][]byte{make([]byte, resultSize)}, 100)}
 		require.Equal(t, expectedCost, credit.GetWork(withBatchCost(t.Context(), batch)).Cost)
 	}
