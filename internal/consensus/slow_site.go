@@ -1,8 +1,8 @@
 package consensus
 
-// A slow host's work goes to its neighbours, which may become slow in turn while its hold-down still lasts. If most hosts
-// of a site are slow, the load is the cause, and they end their hold-downs: the one with the fewest late ticks first, so
-// that one that is really slower can stay relieved. See journal/lagging-replicas.md.
+// A slow host's leaderships and leases move to the other hosts of its site, which may become slow during its hold-down. If most
+// hosts of a site are slow, the load is the cause, and they end their hold-downs: the one with the fewest late ticks first, so
+// that the slowest host can remain in its hold-down. See journal/lagging-replicas.md.
 
 import (
 	"time"

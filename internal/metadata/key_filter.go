@@ -29,7 +29,7 @@ func (s *Server) fillKeyFilters(ctx context.Context, local *replica) {
 		filter := published.IncompleteFilter
 		// The machine drops its filter with its database.
 		for cursor := []byte{}; cursor != nil && filter != nil && ctx.Err() == nil && local.machine.GetPublished().IncompleteFilter == filter; {
-			if next, err := s.runFillTurn(ctx, local, published, cursor); err == nil {
+			if next, err := s.runFillSteps(ctx, local, published, cursor); err == nil {
 				cursor = next
 			} else {
 				s.logger.Debug("filling a key filter failed", "error", err)
@@ -39,10 +39,10 @@ func (s *Server) fillKeyFilters(ctx context.Context, local *replica) {
 	}
 }
 
-// runFillTurn takes turns with the host's other shards, which grow at the same rate and so fill their filters at the same time.
-// A turn is one step and a pause. A lagging replica keeps its turn and does not pause: a snapshot leaves it without a
+// runFillSteps excludes the host's other shards, which grow at the same rate and so fill their filters at the same time.
+// It runs one step and pauses. A lagging replica runs all steps without a pause: a snapshot leaves it without a
 // filter, and the lookups that one saves cost more than the scan. See journal/lagging-replicas.md.
-func (s *Server) runFillTurn(ctx context.Context, local *replica, published shard.Published, cursor []byte) (next []byte, err error) {
+func (s *Server) runFillSteps(ctx context.Context, local *replica, published shard.Published, cursor []byte) (next []byte, err error) {
 	s.fillMutex.Lock()
 	defer s.fillMutex.Unlock()
 	for {

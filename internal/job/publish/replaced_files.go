@@ -65,13 +65,13 @@ func (p *Publisher) DeleteReplacedFiles(ctx context.Context, stage uint32) error
 			return err
 		}
 	}
-	return p.visitRemovedRunFiles(ctx, current, runs, func(run *earlierRun, at FileLocation, stored *metadatapb.Object) error {
+	return p.visitRemovedRunFiles(ctx, current, runs, func(run *earlierRun, location FileLocation, stored *metadatapb.Object) error {
 		switch {
 		case !p.hasRepeatedTask(current, stage, stored.Attributes.Provenance):
 		case run.isPredecessor || run.hasKnownPrefix():
-			return p.deleteReplacedFile(ctx, run, at, stored)
+			return p.deleteReplacedFile(ctx, run, location, stored)
 		default: // The run may have had a longer prefix, or another reduce command.
-			p.addStaleFile(at)
+			p.addStaleFile(location)
 		}
 		return nil
 	})
@@ -154,7 +154,7 @@ func (f *targetFile) isPublishedAs(stored *metadatapb.Object) bool {
 
 // deleteReplacedFile deletes stored, which is a file of run, and never a later version.
 func (p *Publisher) deleteReplacedFile(
-	ctx context.Context, run *earlierRun, at FileLocation, stored *metadatapb.Object,
+	ctx context.Context, run *earlierRun, location FileLocation, stored *metadatapb.Object,
 ) error {
 	if origin := stored.Attributes.Provenance; run.isPredecessor && (origin.JobId != run.plan.Id || origin.IsShared) {
 		return nil
@@ -162,7 +162,7 @@ func (p *Publisher) deleteReplacedFile(
 	// The epoch keeps a superseded scheduler from deleting anything.
 	condition := &metadatapb.Condition{SourceBlobId: stored.Blob.Id, JobId: p.plan.Id, JobEpoch: p.epoch}
 	condition.Etag = stored.FormatETag()
-	err := p.objects.DeleteObject(ctx, at.Bucket, at.Key, condition)
+	err := p.objects.DeleteObject(ctx, location.Bucket, location.Key, condition)
 	if errors.Is(err, metadata.ErrPartChanged) || errors.Is(err, metadata.ErrPreconditionFailed) {
 		return nil
 	}

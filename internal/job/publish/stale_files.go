@@ -70,8 +70,8 @@ func (p *Publisher) findStaleFiles(ctx context.Context, current *currentFiles) e
 			}
 		}
 	}
-	return p.visitRemovedRunFiles(ctx, current, runs, func(_ *earlierRun, at FileLocation, _ *metadatapb.Object) error {
-		p.addStaleFile(at)
+	return p.visitRemovedRunFiles(ctx, current, runs, func(_ *earlierRun, location FileLocation, _ *metadatapb.Object) error {
+		p.addStaleFile(location)
 		return nil
 	})
 }

@@ -22,7 +22,7 @@ type span struct {
 	duration   time.Duration
 }
 
-// timeline records when each node and shard worked for a job, for scripts/tabulate-timeline.py. It is nil unless the log takes it.
+// timeline records when each node and shard worked for a job, for scripts/tabulate-timeline.py. It is nil unless debug logging is enabled.
 type timeline struct {
 	start time.Time
 	mutex sync.Mutex
