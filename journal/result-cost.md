@@ -13,9 +13,9 @@ A lower charge alone would only take more from the writes. So the CPU time had t
 | A reservation keeps its files encoded, and a reused decoder reads them. A linked record leaves out its key. A new key skips the row cache. The row buffer's sort skips a common prefix | Replay, below: a file 26.3, 23.7, 22.6 µs before and 22.0, 21.4, 19.8 after; a result 4.3, 4.4, 3.6 and 3.8, 3.8, 3.3 |
 | The committer compresses a batch once, and it stays so in the log | Replaces four compressions on the leader, and takes about 60% off the log's bytes. Not timed by itself |
 | The scheduler keeps a publication's blobs and reports encoded, and builds its provenance while it encodes the request | Allocations of that path fell from 3,820 to 2,250 bytes a task, before the last 200 went. Most of the rest have no pointers |
-| One round of links at a time instead of three | 400 entries before and 264 after, with 4 shards and a job that was 30% shorter. With 16 shards an entry had had 45 files |
+| One round of links at a time instead of three | In the scenario, 4,382 entries before and 1,626 after, partly because the job is shorter |
 | An idle node's report of its closed tickets waits up to 4 s longer in a large cluster | A shard had had 831 such commands for 476 nodes. Not counted again |
-| A request that only releases retained results waits 500 ms | 4,157 requests before and 3,103 after, in a job of 1.1 s |
+| A request that only releases retained results waits 500 ms | In the scenario, 9,913 requests before and 3,819 after, likewise |
 
 The replay applied one shard's log from that scenario (476 nodes, 16 shards, 200,000 inputs) to eight replicas, with the flushes. Both builds ran at once on a loaded machine.
 Before the key was left out, the two databases were equal byte for byte.
@@ -34,6 +34,8 @@ CPU time is in µs for a task, and that of the metadata covers five replicas. `f
 A result now costs 0.86 times as much, so a credit buys 640 bytes instead of 512. With its listing and its share of an entry, a result is charged 8.3 µs instead of 9.6.
 A task with a file costs 3.9 times a result, and had been charged 5.8 times. With one credit for a file instead of two it is charged 33 µs, which is 4.0 times.
 So `files` takes more from a busy host than it did, and as much as `filter` does. What that costs the writes' p99 was not measured here.
+
+In simulated time, with 476 nodes, 16 shards and a busy host, `files` went from 5,785 to 3,440 ms and `filter` from 1,058 to 909 (one run each). Those times show the charge, and no CPU time.
 
 ## What stands in the way
 
