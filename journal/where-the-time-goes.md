@@ -66,3 +66,9 @@ One metadata host lost 42 to 67% of its time to the hypervisor throughout. It wa
 
 To change the flag I restarted the eight metadata hosts 2 s apart, without `ok-to-stop`, although each needed up to 8 s to stop. Some groups then had to [wait for all their replicas](restart-rule.md), and had no leader for 33 s.
 The first writes after the cluster's start had a p99 of 3.7 s, while the tunnels set up their paths; "no job" is a later run.
+
+## Questions for the run after those changes
+
+1. What are the same tables now, and what did `filter` and `files` gain on the same machines, against version 3 and against a41db3cf?
+2. Does an image still spread with idle machines, and does `python` have its tail once every node has the image?
+3. What do the kills during a job and the restart of all storage nodes cost now?
