@@ -30,7 +30,7 @@ Times are from the third of the runs below, before and after the changes.
 | A task with an input on disk removed two directories, and ext4 with `discard` and no journal waits for the disk each time. It also unmounted an overlay, which waits for two RCU grace periods | The directories stay. A stream without processes opens its input without a mount | Cached grep 0.91 to 1.47 s became 0.72 to 0.85, from the disk 1.50 became 1.00 and 1.17; two clusters each. The two halves were not timed apart |
 | The largest inputs come first. One of over 50 ms ended the pacing, so 108 to 150 sandboxes were built, and a task waited up to 130 ms for one on average | A job counts as short for its first second on a node | 66 to 69 sandboxes. With the next row, 0.72 to 0.85 s became 0.57 to 0.69, on another guest |
 | The benchmark's compressor ends each BGZF block with an empty block of fixed codes, whose tables were built | Such a block is skipped | A tenth of the decoder's profile for those files. Files from `bgzip` have only one |
-| The runner called `wait4`, which takes a lock of the whole kernel, for each chunk of a stream | Only after SIGCHLD | A third of the runner's profile on the loaded machine. On the quiet one, awk's runners went from 15.0 to 18.0 s to 14.5 to 14.7 |
+| The runner called `wait4`, which takes a lock of the whole kernel, for each chunk of a stream | Only after SIGCHLD | A third of the runner's profile on the loaded machine. On the quiet one, awk's runners took 14.5 to 14.7 s in the three pairs below, and 15.0 to 18.0 before. Other runs with the change had 15.0 to 16.9, so that gain is uncertain |
 | 66 workers evicted one another from the caches | Five for four cores, not eight | On one cluster 4.63 became 4.27 s, and on another 4.32 became 4.01. Without writes 2.70 and 2.68 s. The workers' CPU time fell by 9 to 17% |
 
 Three alternating runs on new clusters, of 3942072b and of main with these changes. Main also had that hour's other changes, among them some to commits. Every answer was verified.
