@@ -55,3 +55,14 @@ The resends are gone, and **the collapse is not**. Both began when the hyperviso
 ## The third run
 
 Hold-downs now end when most of a site is slow. Does that prevent the collapse? Three clusters have a witness of two cores, and one has a witness of one.
+
+| 8ba98dc6; the witness's cores | Confirmed a second | p50; p99, ms | The 20 half minutes: lowest rate; median p99 | Refused; unsent | Most stolen from a server, % |
+| --- | --- | --- | --- | --- | --- |
+| Two | 14,999 | 60; 390 | 14,121; 226 | 0; 0 | 21 |
+| Two | 14,991 | 61; 626 | 13,401; 260 | 0; 4,150 | 20 |
+| Two | 14,999 | 65; 228 | 14,916; 192 | 0; 0 | 6 |
+| One | 14,999 | 58; 218 | 14,867; 178 | 0; 0 | 14 |
+
+None collapsed, every key was right, at most 44,000 copies awaited their collection, and six servers' memory ended at 1.7 to 2.0 GB. **That does not show that the change prevents the collapse:** these machines were quieter, and the
+witness of one core was a fast one and had 6% idle. The target of a p99 of 80 ms is missed. The servers are about 75% busy, a fifth of it in the tunnel, so each loss of CPU time to the hypervisor forms a queue.
+What stands in the way is [the CPU time of a write](row-buffer.md), 1 ms of these machines with its deletion.
