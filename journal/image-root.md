@@ -28,6 +28,9 @@ the suspected program checks were not the cause. Two others were:
 
 The test of the first change met a crash: the lookups that a lease starts could outlast it, and then read the index of an unloaded tree. They now hold the tree.
 
+Whether a difference remains is not settled. Two alternating series of `bench job --image` were lost to other load: on 32 cores the host withheld 300 to 530 CPU seconds in five of six runs, and on four cores the load average reached 450.
+The one undisturbed pair, of 20,000 inputs on four cores without writes, took 1.18, 1.06 and 1.02 s on the host, and 1.19, 1.34 and 1.27 s in the base. That agrees with the earlier 1.15, so the difference is probably real. It has not been profiled.
+
 ## Which programs a fast path may stand in for
 
 The filters identified a program by its name, its directory and a string such as `GNU coreutils` in its file. In an image, `sha1sum` copied to
