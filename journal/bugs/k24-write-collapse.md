@@ -92,3 +92,19 @@ had recovered after 14 s. But the machine used 18 to 21 cores on average, of whi
 **Why accepts are still not paced (reasoned).** Clients in an open loop send each attempt whether it is refused at once or after a second, so only the kernel's queue can take refusals off the gateway's cores.
 That needs a bound on connections and a wait before each refusal. The excess then stays in the clients instead of failing: after 6 s at twice the capacity, a load of half the capacity needs 12 s to drain it, and
 reads and health checks on new connections wait behind it. That trades the rate during an overload for the latency after it.
+
+## The scripts on version 4
+
+No run had 20 quiet cores, so **none decides the scripts at their full size.** Every key read back in every run. "Taken" is the host's share of the cores.
+
+| Rig | Script | Offered | Taken | Result |
+| --- | --- | --- | --- | --- |
+| All processes on six shared cores, an earlier build | Pause | 5,071 | About 9% | Pass: no error, and a p50 of at most 265 ms |
+| | Burst | 4,448 | About 10% | Pass: no error; the p50 was normal 10 s after the burst |
+| | 140 s | 4,601 | Not recorded | Pass: no error, but the p50 rose to 394 ms at the end |
+| Two cores for a server, 9c517088; another load shared four cores | All three | 2,783 to 7,527 | 26 to 30% | No verdict: the rate was not served before the trigger |
+| One core for a server, 9c517088 | Pause | 6,978 | 27% | **Fail:** 4,100 to 6,900 a second for 50 s, and 13,100 PUTs failed |
+| | Burst | 7,516 | 14% | Pass: a p50 of 71 ms |
+
+A host that takes a quarter of the CPU time leaves less than the offered 85%, so the failure may be no more than that. It still shows the cost of the excess: the confirmed rate fell to half of the peak.
+[Real servers](../write-limits.md) showed two other causes, which are [fixed](../lagging-replicas.md).

@@ -57,3 +57,21 @@ With small pages and the ceiling, one run on a quiet machine gave 25 ms before t
 In the table's runs, the p99 before the restart varied from 61 to 2,392 ms, so these runs do not show a factor of 1.5. Processes that share a core each claim the same spare CPU, and the rig overstates their credit.
 Three later runs on an otherwise idle guest, whose host withheld 85 and 171 CPU seconds in the last two, gave 136 and 1,673, 106 and 696, and 31 and 378 ms.
 [On 476 nodes](../large-layout.md#the-second-run) the p99 was 1.6 s for 4 s. So the issue is narrowed, and stays listed.
+
+## The first seconds of a start
+
+The rig still gave 526, 1,556 and 1,673 ms, after 57 to 71 before the restart. `perf` showed the storage nodes' core saturated for 5 s, and no single cause: TLS handshakes took 20% of their CPU time, the scrub 17%,
+the reconciliation 13% and the open segment's parity 3%. Each node dialed its nine partners at once, while six metadata nodes dialed it.
+
+| Step, added to those above | p99 in the 6 s after the restart, ms; one cluster, restarted repeatedly |
+| --- | --- |
+| Before | 425, 1,545, 319 |
+| The scrub follows the reconciliation, for at most 30 s, and a node dials two partners in 2 s | 716, 230, 118 |
+| The scrub sleeps once for 32 small copies | 567. It then reached its 5%, which on 20 nodes was a third of the core |
+| Nodes that share a core divide that share | 468 |
+| Metadata nodes also spread their dials over five intervals | 171, 343, 160 |
+
+The steps are within each other's noise. On new clusters at 9c517088, while the host took 3% of the cores, the p99 was 113, 282, 313 and 394 ms, after 82, 38, 38 and 31. The last exceeds the rig's limit of three times
+the earlier p99 and 300 ms, by 1 ms. While the host took 30% or more, it was 550 to 1,453 ms, after 249 to 416.
+
+**Left.** In the first second the gateways dial every node, and writes wait for that. The rig's metadata core is then saturated too, a quarter of it by reconciliations. A delay of those was not tried. The change has not run on 476 nodes.
