@@ -123,3 +123,4 @@ Those returns were not timed, and false positives were not counted beyond these 
 
 A soak on four busy cores failed because a metadata node had 64 late ticks once, and the status stayed `degraded` for the 2 minutes of its hold-down. Every other cause turns into `recent` when it ends.
 The heartbeat now says whether the late ticks have ended. Only the status reads that: passing the cause through the trackers' own hold-down would have been less code, but a server with all roles would then have shed its clients.
+On real processes the node was then `recent` and the cluster `healthy` during the hold-down, and the soak passed with the same seed.
