@@ -21,10 +21,8 @@ Figures are seconds: p50 / p99 in ms.
 | Second | 13.5 s | 39 ms | 92 ms | 55, 58, 84, 159, 210, 286 |
 | Third, with `GOMAXPROCS=6` | 10.6 s | 28 ms | | 47, 58, 61, 81, 111, 124 |
 
-The slow and the fast periods carried the same 60 to 90 MB in 200 ms, all from the nodes' own writes and syncs, with no writeback by the kernel. So the cause lies outside the guest, presumably in the host's
-contention. A sync is up to three requests in sequence, a write waits for the running sync and then its own, in each site, and after 100 ms it is hedged and takes two steps. That turns 30 ms into 300.
-All 19 processes of this layout share that disk, so no hedge helps. **This is not fixed.** Whether fewer bytes would avoid it is unknown: a job writes about 500 MB for 200,000 results, on five replicas.
-Compressing large frames of the log, and not zero-filling ahead of them in a new segment, are the things to try. The original runs were not traced, so that they had this cause is an inference.
+A sync is up to three requests in sequence, a write waits for the running sync and then its own, in each site, and after 100 ms it is hedged and takes two steps. That turns 30 ms into 300.
+All 19 processes of this layout share that disk, so no hedge helps. We first blamed the host's contention. [The cause](#the-slow-disk) is another.
 
 **2. A job's results started the Raft loop's cycles.** The load was measured in log bytes, and a job has many bytes in few commands. A command now counts with at most 512 bytes.
 Without cycles the writes make more packets and syncs, which costs the job about a tenth.
@@ -45,6 +43,53 @@ While its store syncs small copies, a node now reads an input with `POSIX_FADV_W
 | **128 KiB** | 1.20 to 1.30 | 42, 44, 44 |
 
 Inputs above 32 MiB are still read by their tasks, with readahead. No rotating disk was measured.
+
+## The slow disk
+
+The recipe of `scripts/bench-five-commands` gave a p99 of 159 to 492 ms beside `filter` in six runs of six, against 93 to 133 in version 3. We ran it again, and sampled `/sys/block/vda/stat` and `/proc/stat` every 20 ms.
+
+| The first job, right after the upload of 9 GB | A block write in the upload's last 2 s, ms | Seconds | p99 |
+| --- | --- | --- | --- |
+| On the disk, without stolen time | 2.0, 2.0, 1.9 | 1.78, 1.83, 1.84 | 129, 111, 157 |
+| On the disk, after an upload that the host had slowed to 57 s | 0.3 | 2.27 | 56 |
+| On tmpfs | | 1.85, 1.73 | 45, 45 |
+
+- **The disk has two speeds.** `dd` with `O_DIRECT` wrote 6.5 GB at 1.6 to 2.3 GB/s, and then 0.4 to 0.6 GB/s. That fits a limit on the host's dirty pages, which the guest cannot see. On some hosts the upload reaches that state, and on others it does not.
+- **In the slow state the p99 follows the flushes.** All 20 replicas fill a memtable together, and write 110 to 130 MB of tables within 0.6 s. A block write then takes 3 to 7 ms instead of 0.2.
+  The job also wrote 169 MB of log and as many zeros ahead of it. Version 3 spreads its bytes over twice the time.
+- **The first touch of memory is not the cause.** The slow runs were the third and later in their guest, and tmpfs touches as much.
+
+Fewer bytes in the log did not suffice. Only runs whose upload ended in the slow state are listed, with the first two jobs of each:
+
+| Variant | Disk writes in the first job, MB | p99 |
+| --- | --- | --- |
+| Before | 483; 553 | 194, 185; 55, 49 |
+| No zeros near large frames | 411 | 280, 51 |
+| Frames compressed with S2, to 64 MB | 366 | 137, 102 |
+| Both | 317; 294 | 95, 163; 164, 111 |
+
+The compression of frames is commit a57f0e2c. It was removed, because the scheduler now compresses a batch once for all replicas, which gives the same 63 MB. The zeros stay.
+
+**So tables now yield to the log** (`disk_pacer.go`). A host writes 128 KiB of them in a multiple of its mean sync time. A prototype switched variants between the jobs of five clusters, and direct writes
+before each job but the first drove the disk into its slow state.
+
+| Variant | p99 of five jobs | Median |
+| --- | --- | --- |
+| Before | 72, 79, 87, 105, 348 | 87 |
+| A compressed log | 45, 58, 81, 91, 286 | 81 |
+| And a pause of 8 syncs | 48, 54, 54, 67, 437 | 54 |
+| **Of 24 syncs** | 47, 50, 50, 55, 217 | 50 |
+| Of 24, only while a sync takes over 2 ms | 46, 46, 51, 58, 319 | 51 |
+
+Each variant had one job with a stall of 200 to 400 ms, also while hardly any table was written. Those were not traced, and pacing does not prevent them.
+The pacing postpones work and does not remove it: half or more of the tables are written after such a job's end. It stops after 3 s or two memtables, so a long job or a sustained load gains little.
+
+The final code against its parent, alternating, on a host whose disk stayed fast:
+
+| | Seconds | p99 |
+| --- | --- | --- |
+| Without pacing | 2.13, 1.81, 1.84, 1.75, 1.75 | 55, 46, 48, 45, 47 |
+| With it | 1.85, 1.70, 1.70, 1.72, 1.74 | 45, 45, 48, 42, 49 |
 
 ## What remains: run queues
 
