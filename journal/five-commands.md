@@ -56,6 +56,23 @@ New clusters, three runs; the commands ran in this order after 4 s of writes and
 | `scan` again | 320 | 1.32, 1.19, 1.00 | 97, 53, 54 | 4.49, 4.25, 4.70; 63 to 72 | 1.7, 2.4, 2.2 | 4 |
 | `scan-awk` | 320 | 3.46, 4.46, 3.43 | 41, 128, 62 | 6.98, 6.79, 7.33; 62 to 143 | 0.86, 0.77, 0.87 | 1.5 |
 
-**The write p99 beside `filter` is not fixed.** With this recipe it has now been above 150 ms in six runs of six, on two machines, while version 3 had 93 to 133 between them under the same host. [A contended host](writes-beside-jobs.md)
-does not explain that difference by itself, and other recipes gave 45 to 104 ms. Untested guesses: the job writes its 500 MB in half the time and meets a limit of the virtual disk, or it is the first to touch much of the guest's memory.
-The next trace should use exactly this recipe. The cause of the first `scan` of 3.9 s is unknown too; the host took little then.
+With this recipe the write p99 beside `filter` was above 150 ms in six runs of six, while version 3 had 93 to 133. [The upload had saturated the virtual disk](writes-beside-jobs.md#the-slow-disk), and the job's flushes then delayed the syncs.
+The cause of the first `scan` of 3.9 s is unknown; the host took little then.
+
+## At 9c517088, alternating with version 3
+
+The recipe is now `scripts/bench-five-commands`. The vCPUs waited 694, 330 and 245 s for the host, and 1,206, 368 and 517 s in version 3's runs. That is about four times as much as in the series above, so the two do not compare:
+version 3's `bash` went from 14 to 19 s. The state of the disk was not sampled.
+
+| Command | Inputs | Seconds | Write p99, ms | Version 3: seconds; p99 | Against the baseline | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `filter` | 200,000 | 3.02, 2.10, 1.83 | 94, 58, 54 | 6.69, 4.37, 5.04; 124 to 443 | | 2.0 s; 50 ms |
+| `python` | 200,000 | 20.1, 13.9, 8.9 | 102, 69, 35 | | 63, 81, 105 times its rate, from 1,000 inputs; 0.18, 0.25, 0.35 of the rate of 32 looping processes | 100; a third |
+| `bash` | 15,000 | 8.16, 5.39, 10.96 | 132, 43, 86 | 20.7, 18.7, 19.3; 80 to 112 | 0.63, 0.48, 0.86 of its time | 0.6 |
+| `files` | 30,000 | 1.37, 1.10, 1.22 | 100, 72, 99 | 24.4, 21.3, 23.8 | 1.30, 1.33, 1.33 times the same bytes on stdout | 1.5 |
+| `scan`, right after the upload | 320 | 0.96, 1.46, 1.14 | 44, 69, 47 | 5.18, 6.28, 5.72; 656 to 993 | 2.8, 1.8, 2.0 times its rate | 4 |
+| `scan` again | 320 | 0.62, 1.03, 0.67 | 71, 106, 59 | 4.61, 5.60, 5.10; 61 to 78 | 4.3, 2.5, 3.4 | 4 |
+| `scan-awk` | 320 | 4.22, 4.51, 4.29 | 75, 69, 94 | 7.40, 7.57, 7.47; 64 to 98 | 0.83, 0.67, 0.81 | 1.5 |
+
+The baselines ran 157, 177 and 215 inputs a second for `python` (55,063, 57,770 and 63,599 in loops), 1,163, 1,330 and 1,181 for `bash`, 120, 125 and 140 for `scan`, and 91, 106 and 92 for `scan-awk`.
+The third `bash` of 10.96 s was not traced. `scan-awk` is no faster than before, and [was slower in a direct comparison](task-costs.md).
