@@ -67,8 +67,68 @@ One metadata host lost 42 to 67% of its time to the hypervisor throughout. It wa
 To change the flag I restarted the eight metadata hosts 2 s apart, without `ok-to-stop`, although each needed up to 8 s to stop. Some groups then had to [wait for all their replicas](restart-rule.md), and had no leader for 33 s.
 The first writes after the cluster's start had a p99 of 3.7 s, while the tunnels set up their paths; "no job" is a later run.
 
-## Questions for the run after those changes
+## At 9c517088, after them
+
+The changes were [cheaper results and files, with a lower charge](result-cost.md), [fewer workers](task-costs.md), and [an image that is passed on without waiting for its unpacking](image-cache.md).
+In the scheduler, a paused listing is now counted from its cursors and not read again, and the queue of results is no longer copied as it grows. The latter allocates 100 bytes less for a task, and its CPU time
+was within the noise: 8.1, 8.9 and 8.9 s for `BenchmarkMillionTasks` before, and 7.1, 8.8 and 9.3 after. On many machines all were measured only together. The questions were:
 
 1. What are the same tables now, and what did `filter` and `files` gain on the same machines, against version 3 and against a41db3cf?
 2. Does an image still spread with idle machines, and does `python` have its tail once every node has the image?
 3. What do the kills during a job and the restart of all storage nodes cost now?
+
+These are other machines than above, so only the alternating runs compare builds. The other build's idle cluster shared the machines during those.
+
+| Alternating, beside 15,000 writes a second | 9c517088: seconds | Write p99, ms | The other: seconds | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| `filter`, against version 3 | 1.32, 1.09, 1.24 | 130, 137, 167 | 2.17, 1.67, 2.16 | 401, 153, 153 |
+| No job | | 147 | | 138 |
+| `files`, against a41db3cf | 3.37, 3.42, 3.39 | 107, 141, 114 | 7.10, 4.33, 4.43 | 309, 151, 119 |
+| The same bytes on stdout | 1.49, 2.03, 1.63 | 181, 109, 125 | 1.61, 1.88, 2.14 | 173, 232, 157 |
+
+`files` gained a quarter at no visible cost to the writes. `filter` was not alternated with a41db3cf, and no gain over it is established.
+Each row below is the last of three jobs, except `python`, which is the middle one of 1.53, 1.65 and 2.40 s after a first of 4.80, and the million, which ran once. A file now counts as 32 µs.
+
+| Job | Took, s | Limit; with today's coordination | Listed: half; 90%; last, ms | Ran | Committed | Writes: p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `filter` | 1.24 | 0.26; 0.69 | 483; 525; 542 | 806; 842; 904 | 997; 1,064; 1,065 | 65; 167 |
+| `bash` | 2.71 | 2.10; the same | 251; 344; 371 | 2,228; 2,289; 2,418 | 2,474; 2,517; 2,517 | 64; 157 |
+| `python` | 1.65 | 0.94; the same | 360; 377; 397 | 1,070; 1,114; 1,469 | 1,434; 1,502; 1,514 | 48; 94 |
+| `files` | 3.39 | 0.46; 1.33 | 418; 604; 605 | 2,653; 2,678; 2,870 | 3,193; 3,194; 3,194 | 51; 114 |
+| `scan` | 0.49 | 0.25; the same | 7; 9; 9 | 216; 248; 318 | 353; 366; 366 | 51; 160 |
+| A million | 4.98 | 0.43; 2.89 | 2,445; 3,282; 3,315 | 4,333; 4,379; 4,432 | 4,538; 4,803; 4,825 | 64; 164 |
+| The first job in an image of 1.14 GB, without writes | 24.8 | 7.6, for `tar` on one core | 9; 14; 15 | 19,163; 19,477; 24,407 | 20,512; 24,454; 24,454 | |
+
+| Job | Storage nodes: computing; network; disk wait; stolen; idle | Metadata hosts | The scheduler | The last node: stolen, %; its time for a task, over the first half's |
+| --- | --- | --- | --- | --- |
+| `filter` | 11; 2; 0; 4; **84** | 39; 11; 3; 10; 38 | 40; 10; 0; 26; 24 | 20; 4.9 |
+| `bash` | **78**; 2; 0; 3; 17 | 31; 8; 3; 21; 37 | 33; 17; 0; 9; 40 | 21; 1.6 |
+| `python` | **53**; 2; 0; 3; 43 | 30; 9; 3; 6; 52 | 36; 12; 0; 19; 33 | 45; 2.5 |
+| `files` | 10; 2; 1; 3; **85** | 43; 10; 2; 4; 40 | 48; 9; 0; 10; 33 | 33; 3.8 |
+| `scan` | 29; 2; 0; 3; **66** | 21; 9; 3; 9; 59 | 15; 12; 0; 19; 55 | 40; 1.8 |
+| A million | 6; 2; 0; 3; **89** | 33; 8; 2; 13; 43 | 53; 9; 0; 9; 30 | 52; 10 |
+| The image | **60**; 11; 0; 10; 20 | 7; 5; 0; 9; 79 | 10; 7; 0; 20; 63 | 12; 3.4 |
+
+In every job but the image's the last node was a slower machine. In the slow `python` job the scheduler lost 43% of its time, and its listing took 1.3 s.
+
+| Other runs, once each unless a cell has several | Result |
+| --- | --- |
+| `filter` while a metadata host, the scheduler and ten storage nodes are killed, 25 s after a restart of all storage nodes | 3.49 s; write p99 919 ms, longest 1,327 |
+| All storage nodes killed and started | Write p99 by 2 s: 272, 261, 168; then 685, 138, 824, 697, 137, 137 |
+| Later jobs in the image, alternating with `host`; 5,000 inputs, of whose outputs only the lines were counted | 1.33, 0.94, 0.72 s; 0.54, 0.61, 0.76 |
+| `job cat` of 819 MB, right after its job; later and repeated | 20.8, 8.9, 10.4 s; 8.5, 8.1, 8.3. In the latter its one gateway was 66% idle and the client 82% |
+
+## What stands in the way
+
+`bash`, `python` and `scan` are within twice their limits. The others are not:
+
+- **`filter` is at 4.8 times its limit, and a million at 12.** Storage nodes wait, and so do the metadata hosts, which are 40% idle: credit holds a job at what the busiest of them can spare, which was as little as 15% idle.
+  With more credit, or no writes, the job took 0.8 to 1.0 s at best. Then the scheduler is next, with a quarter of its cores idle and a flat profile: no function but `memmove`, at 9%, has over 6%.
+  Getting below 0.7 s needs several schedulers for a job and results that are not rows of the object table. [Neither was built](job-critical-path.md#designs-that-were-not-built).
+- **`files` is at 7 times.** Its three runs took the same time within 2%, which is that of the minimum credit, although the busiest host had 30% idle. A file still has [a reservation, a link and a result](result-cost.md).
+- **An image is now limited by CPU:** a node with one core receives it, passes it on twice and unpacks it, and was 20% idle. The tail is a fifth of the job.
+- **`job cat` waits, and I do not know for what.** Each batch needs an answer from every node of a site.
+
+### Mistakes in the method
+
+A first run with the kills was not verified, because `--costs` fails when nodes are missing; it took 3.05 s. My first restart of the storage nodes did not wait for the old processes' last threads, so 289 found their data directories locked, and exited.
