@@ -56,7 +56,7 @@ New clusters, three runs; the commands ran in this order after 4 s of writes and
 | `scan` again | 320 | 1.32, 1.19, 1.00 | 97, 53, 54 | 4.49, 4.25, 4.70; 63 to 72 | 1.7, 2.4, 2.2 | 4 |
 | `scan-awk` | 320 | 3.46, 4.46, 3.43 | 41, 128, 62 | 6.98, 6.79, 7.33; 62 to 143 | 0.86, 0.77, 0.87 | 1.5 |
 
-With this recipe the write p99 beside `filter` was above 150 ms in six runs of six, while version 3 had 93 to 133. [The upload had saturated the virtual disk](writes-beside-jobs.md#the-slow-disk), and the job's flushes then delayed the syncs.
+With this recipe the write p99 beside `filter` was above 150 ms in six runs of six, while version 3 had 93 to 133. In a reproduction [the upload had saturated the virtual disk](writes-beside-jobs.md#the-slow-disk), and the job's flushes then delayed the syncs.
 The cause of the first `scan` of 3.9 s is unknown; the host took little then.
 
 ## At 9c517088, alternating with version 3

@@ -91,6 +91,15 @@ The final code against its parent, alternating, on a host whose disk stayed fast
 | Without pacing | 2.13, 1.81, 1.84, 1.75, 1.75 | 55, 46, 48, 45, 47 |
 | With it | 1.85, 1.70, 1.70, 1.72, 1.74 | 45, 45, 48, 42, 49 |
 
+A last comparison with 3942072b wrote 6 to 8 GB before each upload, to reach the slow state. It is inconclusive: the disk had recovered before five of the six jobs, and the host took CPU time unevenly.
+
+| | Seconds | p99 | Stolen, % | Disk writes, MB |
+| --- | --- | --- | --- | --- |
+| 3942072b | 2.41, 2.06, 1.89 | 59, 65, 54 | 3, 6, 2 | 521 to 539 |
+| With compressed batches and pacing | 2.31 (the slow disk), 2.26, 1.87 | 91, 64, 45 | 13, 14, 0 | 274 to 313 |
+
+So the gain on a slow disk rests on the prototype's series. Jobs themselves still do not yield to a slow disk (K30).
+
 ## What remains: run queues
 
 Between 25 and 50 ms a write waits for a core, at each of its wake-ups. In a job of 1.8 s the nodes' threads were runnable but not running for 45 s, about 3,400 times for more than 2 ms. Nine tenths of the
