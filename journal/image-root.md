@@ -28,8 +28,15 @@ the suspected program checks were not the cause. Two others were:
 
 The test of the first change met a crash: the lookups that a lease starts could outlast it, and then read the index of an unloaded tree. They now hold the tree.
 
-Whether a difference remains is not settled. Two alternating series of `bench job --image` were lost to other load: on 32 cores the host withheld 300 to 530 CPU seconds in five of six runs, and on four cores the load average reached 450.
-The one undisturbed pair, of 20,000 inputs on four cores without writes, took 1.18, 1.06 and 1.02 s on the host, and 1.19, 1.34 and 1.27 s in the base. That agrees with the earlier 1.15, so the difference is probably real. It has not been profiled.
+**A difference of 8% remains.** Two series were lost to other load. In a third, on 32 quiet cores and tmpfs, six new clusters alternated `filter` over 100,000 inputs beside 1,500 writes a second.
+
+| | Jobs | Seconds: median; range | The storage nodes' CPU time for a task, µs |
+| --- | --- | --- | --- |
+| `host` | 12 | 0.98; 0.95 to 1.13 | 56 to 64 |
+| The base | 12 | 1.06; 0.99 to 1.38 | 65 to 80 |
+| A cluster's first job, in the base | 6 | 1.08; 1.03 to 1.55 | 70 to 111 |
+
+The storage nodes' own 11 µs a task are 1.1 CPU seconds a job, or about 45 ms of the 75. The verification of the unpacked files is the likely cause, but it has not been profiled.
 
 ## Which programs a fast path may stand in for
 

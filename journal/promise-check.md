@@ -153,3 +153,13 @@ but 27 seeds with the same faults and no mutant passed. The check of a mark reli
 ## Not covered by the second check
 
 Nodes with several roles, real machines, `timing` on real processes, and the cases at the end of the first check. No history has a machine's real power loss during an assembly; the simulation's uploads have at most two parts.
+
+## The last check of version 4
+
+A model that had written none of the code built its own checker, which detected all of 18 doctored records. On 9c517088 it recorded 414,578 requests of boto3, 293 round trips among other clients, and 1,379 jobs with 170,269 tasks,
+beside 460 faults: kills of nodes, sites and the whole cluster, pauses, one-way cuts, and wiped, older and corrupted disks. It found no loss, wrong answer or broken promise.
+
+Two node processes vanished once without a log line. Another test's script, which killed process IDs that had been reused, ended at that moment; that this was the cause is probable and not proven.
+Not covered: the loss of unsynced writes, full disks, clock skew, TLS, Object Lock, site removal, backups, upgrades, shells, and objects above 20 MB.
+
+A second model compared 78 commands of researchers with local bash, and ran pipelines with `--reuse`, retries and kills. It found one false failure, N770.
