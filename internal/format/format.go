@@ -21,9 +21,11 @@ const (
 	Version3 = 3
 	// Version4 is the format of the fourth release.
 	Version4 = 4
+	// Version5 is the format of the fifth release.
+	Version5 = 5
 
 	// Current is the newest version that this binary knows. Only GetActive says what it may write.
-	Current = Version4
+	Current = Version5
 	// OldestActive is the oldest version that this binary can write, and so serve beside: Current, or the one before.
 	OldestActive = Version4
 )

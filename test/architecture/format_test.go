@@ -22,7 +22,7 @@ func TestOnlyTheNegotiationOfVersionsUsesTheNewestFormat(t *testing.T) {
 		return err
 	}))
 	require.ElementsMatch(t, []string{
-		"internal/cluster/initial_rows.go", "internal/cluster/member.go", "internal/metadata/server.go",
+		"internal/cluster/clustertest/cluster.go", "internal/cluster/initial_rows.go", "internal/cluster/member.go", "internal/metadata/server.go",
 		"internal/metadata/shard/ratchet.go", "internal/node/upgrade.go", "internal/rpc/stream.go",
 	}, users, "write format.GetActive()")
 }

@@ -22,9 +22,13 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/rpc/rpctest"
 )
+
+// A new cluster has the newest format, and no node activates it for these members.
+func init() { format.Activate(format.Current) }
 
 // Site names.
 const (
