@@ -30,6 +30,7 @@ func (c *Client) MoveObject(ctx context.Context, sourceBucket, sourceKey, bucket
 	// An ETag would not do: two opposite moves of equal objects would delete both.
 	deletion.header[api.IfVersionHeader] = source.Version
 	if err := c.fetchXML(ctx, deletion, nil); err != nil && GetErrorCode(err) != api.CodeNoSuchKey {
+		asReply(err).Resent = true // The copy has been applied.
 		return fmt.Errorf("copied to %s, but the source was not deleted: %w", FormatURL(bucket, key), err)
 	}
 	return nil

@@ -117,6 +117,28 @@ func TestFailedSourceCommitsNothing(t *testing.T) {
 	assert.Empty(t, listKeys(t, c, bucket, client.ListOptions{}))
 }
 
+// changingSource is zeros, except that its first byte changes after readCount reads of it.
+type changingSource struct{ readCount atomic.Int64 }
+
+func (s *changingSource) ReadAt(buffer []byte, offset int64) (int, error) {
+	if clear(buffer); offset == 0 && s.readCount.Add(-1) < 0 {
+		buffer[0] = 1
+	}
+	return len(buffer), nil
+}
+
+func TestSourceThatChangesAfterItsReadCommitsNothing(t *testing.T) {
+	t.Parallel()
+	c, bucket := newBucket(t)
+	for size, readCount := range map[int64]int64{10: 1, client.PartSize + 10: 2} {
+		source := &changingSource{}
+		source.readCount.Store(readCount)
+		_, err := c.Upload(t.Context(), bucket, "key", source, size, client.UploadOptions{})
+		assert.ErrorIs(t, err, client.ErrChanged, size)
+	}
+	assert.Empty(t, listKeys(t, c, bucket, client.ListOptions{}))
+}
+
 func TestResumedUploadSendsOnlyChangedParts(t *testing.T) {
 	t.Parallel()
 	direct, bucket := newBucket(t)

@@ -55,12 +55,16 @@ func (o UploadOptions) checkSource() error {
 }
 
 // Upload stores size bytes of source in constant memory, in parallel parts if they exceed PartSize, and returns the
-// object's ETag. It reads each byte twice, for the checksum and for the request, instead of buffering it.
+// object's ETag. It reads each byte for the checksum and for the request, instead of buffering it. Parts are read once
+// more before the commit, and one that differs fails with ErrChanged, so the object is one state of a source that is being written.
 func (c *Client) Upload(ctx context.Context, bucket, key string, source io.ReaderAt, size int64, options UploadOptions) (etag string, err error) {
 	if size <= smallBodyBytes {
 		data := make([]byte, size)
 		if _, err := io.ReadFull(io.NewSectionReader(source, 0, size), data); err != nil {
 			return "", fmt.Errorf("read %d bytes of the source: %w", size, err)
+		}
+		if err := checkSection(io.NewSectionReader(source, 0, size), crc64nvme.Checksum(data)); err != nil {
+			return "", err
 		}
 		return c.uploadBytes(ctx, bucket, key, data, options)
 	}
@@ -71,22 +75,44 @@ func (c *Client) Upload(ctx context.Context, bucket, key string, source io.Reade
 	partSize := max(PartSize, ((size-1)/maxPartCount>>20+1)<<20)
 	return c.runMultipartUpload(ctx, bucket, key, options, func(upload MultipartUpload, storedETags map[int]string) ([]Part, error) {
 		parts := make([]Part, (size+partSize-1)/partSize)
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(partConcurrency)
-		for index := 0; index < len(parts) && ctx.Err() == nil; index++ {
-			offset := int64(index) * partSize
-			part := &parts[index]
-			*part = Part{Number: index + 1, Size: min(partSize, size-offset), ETag: storedETags[index+1]}
-			group.Go(func() error {
-				if err := c.ensurePart(ctx, upload, part, io.NewSectionReader(source, offset, part.Size)); err != nil {
-					return err
-				}
-				reportProgress(options.OnProgress, part.Size)
-				return nil
-			})
+		for index := range parts {
+			parts[index] = Part{Number: index + 1, Size: min(partSize, size-int64(index)*partSize), ETag: storedETags[index+1]}
 		}
-		return parts, group.Wait()
+		err := visitParts(ctx, source, parts, func(ctx context.Context, part *Part, section *io.SectionReader) error {
+			if err := c.ensurePart(ctx, upload, part, section); err != nil {
+				return err
+			}
+			reportProgress(options.OnProgress, part.Size)
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		// A write through a shared mapping need not change a file's modification time.
+		return parts, visitParts(ctx, source, parts, func(_ context.Context, part *Part, section *io.SectionReader) error {
+			return checkSection(section, part.Checksum)
+		})
 	})
+}
+
+// visitParts calls visit concurrently with the section of source of each part. It stops early if ctx ends.
+func visitParts(ctx context.Context, source io.ReaderAt, parts []Part, visit func(context.Context, *Part, *io.SectionReader) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partConcurrency)
+	for index := 0; index < len(parts) && ctx.Err() == nil; index++ {
+		section := io.NewSectionReader(source, int64(index)*parts[0].Size, parts[index].Size)
+		group.Go(func() error { return visit(ctx, &parts[index], section) })
+	}
+	return group.Wait()
+}
+
+// checkSection fails with ErrChanged unless section still has the CRC-64/NVME expected.
+func checkSection(section *io.SectionReader, expected uint64) error {
+	sum, err := computeChecksum(section, io.Discard)
+	if err == nil && sum != expected {
+		return ErrChanged
+	}
+	return err
 }
 
 func (c *Client) uploadBytes(ctx context.Context, bucket, key string, data []byte, options UploadOptions) (etag string, err error) {

@@ -18,6 +18,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/glob"
 )
 
 const (
@@ -49,7 +50,8 @@ var schemePattern = regexp.MustCompile(`^(?i:s3:/|[a-z][a-z0-9+]*://)`)
 type copyOptions struct {
 	recursive, skipIdentical, overwrite bool
 	parallelism                         int64
-	exclusions                          []string
+	excludedPatterns                    []string
+	exclusions                          glob.Exclusions
 	// deletesSources is set for mv, and deletesExtras for sync --delete.
 	deletesSources, isSync, deletesExtras bool
 }
@@ -67,7 +69,7 @@ type copier struct {
 	plan      *changePlan
 	// destinationObjects, by key, is the listing with which a sync has started. sourcePaths is set for deletesExtras.
 	destinationObjects map[string]client.ObjectInfo
-	sourcePaths        map[string]bool
+	sourcePaths        sourceListing
 }
 
 // transfer is the copy of one file or object of a recursive cp.
@@ -111,10 +113,13 @@ func (o *copyOptions) configureCommand(command *cobra.Command) {
 		newPlan = addDryRunFlag(command)
 	}
 	command.PreRunE = func(_ *cobra.Command, arguments []string) error {
-		return cmp.Or(o.validateExclusions(), o.validate(arguments[0], arguments[1]))
+		return cmp.Or(o.parseExclusions(), o.validate(arguments[0], arguments[1]))
 	}
 	command.RunE = runWithClient(func(in *invocation) error {
 		c := &copier{invocation: in, copyOptions: *o, keyByFile: map[fileID]string{}, plan: newPlan()}
+		if err := c.rejectRootedExclusions(); err != nil {
+			return err
+		}
 		run := c.copyPaths
 		if o.isSync {
 			run = c.synchronize
@@ -178,6 +183,10 @@ func (c *copier) copyPaths(source, destination string) error {
 		return c.copyPrefix(from.asPrefix(), to.asPrefix())
 	case to.isPrefix():
 		to = to.join(from.getBaseName())
+	case c.deletesSources:
+		if err := c.rejectMoveOntoPrefix(to); err != nil {
+			return prefixError(destination, err)
+		}
 	}
 	object := client.ObjectInfo{Key: from.key}
 	if c.skipIdentical || c.plan != nil {
@@ -218,11 +227,13 @@ func (c *copier) transferPrefix(prefix objectName, copyOne func(object client.Ob
 				return prefixError(prefix.String(), err)
 			}
 			objectCount++
-			if c.recordSourcePath(object.Key[len(prefix.key):]); c.isExcluded(object.Key[len(prefix.key):]) {
+			suffix := object.Key[len(prefix.key):]
+			if c.exclusions.Matches(suffix) {
 				continue
 			}
+			c.sourcePaths.add(suffix)
 			enqueue(&transfer{source: client.FormatURL(prefix.bucket, object.Key), size: object.Size, run: func() error {
-				return copyOne(object, object.Key[len(prefix.key):])
+				return copyOne(object, suffix)
 			}})
 		}
 		if objectCount == 0 {

@@ -22,8 +22,14 @@ const maxSymbolicLinkCount = 40
 var (
 	// descriptorPathPattern matches the resolved paths of open descriptors, and captures the process ID and the descriptor.
 	descriptorPathPattern = regexp.MustCompile(`^/proc/(\d+)(?:/task/\d+)?/fd/(\d+)$`)
-	partialNamePattern    = regexp.MustCompile(`^\.mobula-[0-9a-f]+\.partial$`)
+	// partialNamePattern matches both kinds of names of openPartialFile.
+	partialNamePattern = regexp.MustCompile(`^\.mobula-([0-9a-f]+|[A-Z2-7]{26,})\.partial$`)
 )
+
+// isPartialDownload reports whether entry belongs to a running or interrupted download.
+func isPartialDownload(entry fs.DirEntry) bool {
+	return entry.Type().IsRegular() && partialNamePattern.MatchString(entry.Name())
+}
 
 // followLinks resolves the symbolic links of destination, which need not exist. It stops at a descriptor
 // such as /dev/stdout: the file behind that link is open, with an offset and a mode, and must not be replaced.

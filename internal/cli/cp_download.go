@@ -20,6 +20,23 @@ import (
 // isRelativePath reports whether a key's suffix maps to a path inside the target directory that no other key maps to.
 func isRelativePath(suffix string) bool { return fs.ValidPath(suffix) && suffix != "." }
 
+// getDownloadPath returns the local path of the object whose key ends in suffix. That of a marker is a directory.
+func getDownloadPath(object client.ObjectInfo, suffix string) (relativePath string, isMarker bool, err error) {
+	relativePath = suffix
+	if isMarker = object.Size == 0 && strings.HasSuffix(object.Key, "/"); isMarker {
+		relativePath = strings.TrimSuffix(suffix, "/")
+	}
+	switch {
+	case isMarker && suffix == "":
+		relativePath = "."
+	case !isRelativePath(relativePath):
+		err = errors.New(`key has an empty, "." or ".." segment; copy it by itself to a file name of your choice`)
+	case partialNamePattern.MatchString(path.Base(relativePath)):
+		err = errors.New("key has the name of a partial download; copy it by itself to a file name of your choice")
+	}
+	return relativePath, isMarker, err
+}
+
 func (c *copier) downloadPrefix(prefix objectName, directory string) error {
 	if c.plan != nil {
 		return c.planDownloads(prefix, directory)
@@ -33,19 +50,10 @@ func (c *copier) downloadPrefix(prefix objectName, directory string) error {
 	}
 	defer root.Close()
 	return c.transferPrefix(prefix, func(object client.ObjectInfo, suffix string) error {
-		relativePath := suffix
-		isMarker := object.Size == 0 && strings.HasSuffix(object.Key, "/")
-		if isMarker {
-			relativePath = strings.TrimSuffix(suffix, "/")
-		}
-		switch {
-		case isMarker && suffix == "":
-			return nil
-		case !isRelativePath(relativePath):
-			return errors.New(`key has an empty, "." or ".." segment; copy it by itself to a file name of your choice`)
-		case partialNamePattern.MatchString(path.Base(relativePath)):
-			return errors.New("key has the name of a partial download; copy it by itself to a file name of your choice")
-		case isMarker:
+		relativePath, isMarker, err := getDownloadPath(object, suffix)
+		if err != nil {
+			return err
+		} else if isMarker {
 			return root.MkdirAll(relativePath, 0o777)
 		}
 		parent, err := root.OpenRoot(path.Dir(relativePath))
@@ -75,8 +83,8 @@ func (c *copier) downloadPrefix(prefix objectName, directory string) error {
 // planDownloads is downloadPrefix for a dry run, which creates no directory.
 func (c *copier) planDownloads(prefix objectName, directory string) error {
 	return c.transferPrefix(prefix, func(object client.ObjectInfo, suffix string) error {
-		if object.Size == 0 && strings.HasSuffix(object.Key, "/") {
-			return nil
+		if _, isMarker, err := getDownloadPath(object, suffix); err != nil || isMarker {
+			return err
 		}
 		name, isKept := joinLocalPath(directory, suffix), false
 		if parent, err := os.OpenRoot(filepath.Dir(name)); err == nil {

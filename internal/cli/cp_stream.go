@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/job/inputcheck"
 )
 
 var errStreamReplacesObject = errors.New("the object exists, and a pipe ends in the same way whether its producer has failed or not; " +
@@ -21,9 +24,31 @@ func (c *copier) uploadPipe(source io.Reader, to objectName) error {
 			return err
 		}
 	}
-	_, err := c.client.UploadStream(c.ctx, to.bucket, to.key, source, options)
+	checker, checkEnd := startTruncationCheck(c.ctx)
+	defer checker.Close()
+	options.BeforeCommit = checkEnd
+	_, err := c.client.UploadStream(c.ctx, to.bucket, to.key, io.TeeReader(source, checker), options)
 	if client.GetErrorCode(err) == "PreconditionFailed" {
 		return errStreamReplacesObject
 	}
 	return err
+}
+
+// startTruncationCheck decodes the bytes that are written to checker. checkEnd closes it, and fails if they end inside a compressed stream.
+func startTruncationCheck(ctx context.Context) (checker io.WriteCloser, checkEnd func() error) {
+	reader, writer := io.Pipe()
+	result := make(chan error, 1)
+	go func() {
+		damage, err := inputcheck.Check(ctx, reader)
+		if damage != nil && damage.IsTruncation {
+			err = fmt.Errorf("the input %s, so its producer has failed, and nothing was stored; "+
+				"to store such bytes on purpose, pipe them to 'mobula put URL -- cat'", damage)
+		}
+		_, _ = io.Copy(io.Discard, reader) // Check stops at other damage, and at the header of uncompressed data.
+		result <- err
+	}()
+	return writer, func() error {
+		writer.Close()
+		return <-result
+	}
 }

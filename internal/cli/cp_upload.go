@@ -34,7 +34,7 @@ func (c *copier) uploadPath(path string, to objectName) error {
 	return prefixError(to.String(), c.uploadFile(path, to))
 }
 
-// walkDirectory follows symbolic links. Whatever it cannot upload becomes a failed transfer, so nothing is skipped silently.
+// walkDirectory follows symbolic links. Whatever it cannot upload becomes a failed transfer, so that only exclusions and partial downloads are skipped.
 func (c *copier) walkDirectory(directory, relativeDirectory string, prefix objectName, ancestors []fs.FileInfo, enqueue func(*transfer)) {
 	fail := func(path string, err error) { enqueue(&transfer{source: path, run: func() error { return err }}) }
 	entries, err := os.ReadDir(directory)
@@ -47,9 +47,10 @@ func (c *copier) walkDirectory(directory, relativeDirectory string, prefix objec
 		if err == nil && info.IsDir() {
 			relativePath += "/"
 		}
-		if c.recordSourcePath(relativePath); c.isExcluded(relativePath) {
+		if c.exclusions.Matches(relativePath) || isPartialDownload(entry) || err != nil && c.exclusions.Matches(relativePath+"/") {
 			continue
 		}
+		c.sourcePaths.add(relativePath)
 		switch {
 		case c.ctx.Err() != nil:
 			return
@@ -72,7 +73,7 @@ func joinLocalPath(directory, name string) string {
 	return strings.TrimSuffix(directory, "/") + "/" + name
 }
 
-func (c *copier) uploadFile(path string, to objectName) error {
+func (c *copier) uploadFile(path string, to objectName) (err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -98,6 +99,11 @@ func (c *copier) uploadFile(path string, to objectName) error {
 		}
 		return c.uploadPipe(file, to)
 	}
+	defer func() {
+		if errors.Is(err, client.ErrChanged) {
+			err = newModifiedError(file)
+		}
+	}()
 	options := client.UploadOptions{OnProgress: c.progress.addProgress, BeforeCommit: func() error { return checkUnchanged(file, before) }}
 	if before.Size() <= client.PartSize {
 		_, err = c.client.Upload(c.ctx, to.bucket, to.key, file, before.Size(), options)

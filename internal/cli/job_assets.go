@@ -90,7 +90,7 @@ func listAssetFiles(path, name string, ancestors []os.FileInfo) (files []*assetF
 		return nil, fmt.Errorf("%s is a link to a directory that contains it", path)
 	}
 	entries, err := os.ReadDir(path)
-	for _, entry := range entries {
+	for _, entry := range slices.DeleteFunc(entries, isPartialDownload) {
 		// filepath.Join would resolve "LINK/.." lexically.
 		inner, err := listAssetFiles(strings.TrimSuffix(path, "/")+"/"+entry.Name(), name+"/"+entry.Name(), append(ancestors, info))
 		if err != nil {

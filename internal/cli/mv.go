@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/mobula-store/mobula/internal/glob"
 )
 
 func newMoveCommand() *cobra.Command {
@@ -22,6 +25,15 @@ To resume an interrupted move, repeat the command.`,
 	command.Flags().BoolVarP(&options.recursive, "recursive", "r", false, "move everything under a prefix")
 	options.configureCommand(command)
 	return command
+}
+
+// rejectMoveOntoPrefix fails if to, which has no trailing slash, is a directory. Several moves to it would replace each other.
+func (c *copier) rejectMoveOntoPrefix(to objectName) error {
+	isDirectory, err := glob.HasPrefix(readableKeys{bucketKeys{c.invocation, to.bucket, listObjects}}, to.asPrefix().key)
+	if isDirectory {
+		return fmt.Errorf("it is a directory; write %s to move into it, or use cp and rm for an object of this name", escapeText(to.asPrefix().String()))
+	}
+	return err
 }
 
 // checkOverlap rejects prefixes of which one contains the other. A command that deletes could otherwise delete what it has to keep.

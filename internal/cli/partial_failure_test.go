@@ -70,6 +70,16 @@ func TestOneDeniedKeyDoesNotStandForTheOthers(t *testing.T) {
 	err := alice.DeleteObjects(t.Context(), "runs", []string{"granted/a", "denied"})
 	require.Equal(t, api.CodeAccessDenied, client.GetErrorCode(err))
 	require.False(t, client.IsRejected(err), "the call deleted granted/a")
+
+	administrator := newDirectClient(t, cluster.EastURL, cluster.AccessKey, cluster.SecretKey)
+	_, err = administrator.PutObject(t.Context(), "runs", "readable/c", nil, client.PutOptions{})
+	require.NoError(t, err)
+	t.Setenv("AWS_ACCESS_KEY_ID", cluster.AccessKey)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", cluster.SecretKey)
+	requireSuccess(t, "admin", "grant", "add", "--user", "alice", "s3://runs/readable/")
+	err = alice.MoveObject(t.Context(), "runs", "readable/c", "runs", "granted/b")
+	require.ErrorContains(t, err, "the source was not deleted")
+	require.False(t, client.IsRejected(err), "the call replaced granted/b")
 }
 
 func TestGrantsOnPrefixesSufficeForGlobsAndDirectories(t *testing.T) {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"compress/gzip"
 	"fmt"
 	"io"
 	"os"
@@ -42,6 +43,28 @@ func TestPipeReplacesAnObjectOnlyWithOverwrite(t *testing.T) {
 	}
 	runCommand(t, exitSuccess, "new", "cp", "--overwrite", "-", "s3://runs/a")
 	require.Equal(t, "new", requireSuccess(t, "cat", "s3://runs/a"))
+}
+
+func TestPipeThatEndsInsideACompressedStreamStoresNothing(t *testing.T) {
+	startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "a")
+	for _, size := range []int{1000, client.PartSize + 1000} {
+		var buffer bytes.Buffer
+		writer, _ := gzip.NewWriterLevel(&buffer, gzip.NoCompression)
+		_, _ = writer.Write(make([]byte, size))
+		require.NoError(t, writer.Close())
+		intact, truncated := buffer.String(), buffer.String()[:buffer.Len()-100]
+		for _, url := range []string{"s3://runs/a", "s3://runs/new"} {
+			_, stderr := runCommand(t, exitFailure, truncated, "cp", "--overwrite", "-", url)
+			require.Contains(t, stderr, "nothing was stored")
+		}
+		require.Equal(t, "a\n", requireSuccess(t, "cat", "s3://runs/a"))
+		requireFailure(t, exitFailure, "stat", "s3://runs/new")
+		for _, content := range []string{intact, intact + intact, intact + "trailing text", intact[:20] + "damage" + intact[26:], "", intact[:1], intact[1:]} {
+			putObject(t, "s3://runs/b", content)
+		}
+		runCommand(t, exitSuccess, truncated, "put", "s3://runs/b", "--", "cat")
+	}
 }
 
 func TestPutStoresOnlyTheOutputOfASuccessfulCommand(t *testing.T) {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"os"
@@ -15,22 +16,6 @@ import (
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
-
-func TestExclusionPatterns(t *testing.T) {
-	paths := []string{"a.tmp", "d/.b.tmp", "logs", "logs/x", "d/logs/x", "d/e"}
-	for pattern, expected := range map[string]string{
-		"*.tmp": "a.tmp d/.b.tmp", "/*.tmp": "a.tmp", "./d/*": "d/.b.tmp d/logs/x d/e", "logs": "logs logs/x d/logs/x",
-		"logs/": "logs/x d/logs/x", "**/logs/x": "logs/x d/logs/x", "e?": "",
-	} {
-		var excluded []string
-		for _, path := range paths {
-			if (&copyOptions{exclusions: []string{pattern}}).isExcluded(path) {
-				excluded = append(excluded, path)
-			}
-		}
-		assert.Equal(t, expected, strings.Join(excluded, " "), pattern)
-	}
-}
 
 func TestSyncCopiesDifferencesAndDeletesExtras(t *testing.T) {
 	cluster := startCluster(t, nodetest.Options{})
@@ -87,6 +72,75 @@ func TestSyncDeletesNothingInDoubt(t *testing.T) {
 	require.FileExists(t, local+"/precious")
 }
 
+func TestSyncDeletesOnlyWhatTheSourceLacks(t *testing.T) {
+	cluster := startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "in/d/a", "in/raw/b")
+	direct := newDirectClient(t, cluster.EastURL, cluster.AccessKey, cluster.SecretKey)
+
+	t.Run("source without files", func(t *testing.T) {
+		mountPoints, local := t.TempDir(), writeTree(t, map[string]string{"precious": ""})
+		require.NoError(t, os.Mkdir(mountPoints+"/d", 0o777))
+		for _, key := range []string{"markers/", "markers/d/"} {
+			_, err := direct.PutObject(t.Context(), "runs", key, nil, client.PutOptions{})
+			require.NoError(t, err)
+		}
+		for _, pair := range []string{
+			mountPoints + " s3://runs/in", "--exclude precious " + local + " s3://runs/in", "s3://runs/markers " + local, "--exclude d --exclude raw s3://runs/in " + local,
+		} {
+			requireRefusal(t, "sync --delete "+pair, "nothing was deleted")
+		}
+		require.Len(t, listURLs(t, "-r", "s3://runs/in/"), 2)
+		require.FileExists(t, local+"/precious")
+	})
+
+	t.Run("pattern that starts with an argument", func(t *testing.T) {
+		parent := writeTree(t, map[string]string{"project/d/a": "in/d/a\n"})
+		t.Chdir(parent)
+		for _, pattern := range []string{parent + "/project/raw", "project/raw/", "./project/*/b", "{x,project/raw}", "in/raw", "runs/in/raw", "~/project/raw", "../project/raw"} {
+			requireFailure(t, exitUsage, "sync", "--delete", "--exclude", pattern, "project", "s3://runs/in")
+		}
+		require.Len(t, listURLs(t, "-r", "s3://runs/in/"), 2)
+		runLine(t, "sync --delete --exclude raw --exclude project/** project s3://runs/in")
+		require.NoError(t, os.Mkdir("project/project", 0o777))
+		runLine(t, "sync --delete --exclude raw --exclude project/cache project s3://runs/in")
+	})
+
+	t.Run("links", func(t *testing.T) {
+		local := writeTree(t, map[string]string{"2027/real/a": "in/d/a\n", "2027/real/kept.tmp": "", "2027/real/extra": "", "old/extra": ""})
+		for name, target := range map[string]string{"d": "current/real", "current": "2027", "reference": t.TempDir(), "unmounted": "/absent", "stale": "old"} {
+			require.NoError(t, os.Symlink(target, local+"/"+name))
+		}
+		require.NoError(t, os.Link(local+"/2027/real/a", local+"/2027/real/second"))
+		line := "sync --delete --exclude d/*.tmp --exclude {reference,unmounted}/ s3://runs/in " + local
+		require.Equal(t, fmt.Sprintf("copy s3://runs/in/raw/b -> %[1]s/raw/b\ndelete %[1]s/2027/real/extra\ndelete %[1]s/2027/real/second\n"+
+			"delete %[1]s/old/extra\ndelete %[1]s/stale\n", local), runLine(t, line+" --dry-run"))
+		runLine(t, line)
+		require.Equal(t, map[string]string{"2027/real/a": "in/d/a\n", "2027/real/kept.tmp": "", "raw/b": "in/raw/b\n"}, readTree(t, local))
+		require.FileExists(t, local+"/d/a")
+		require.FileExists(t, local+"/reference")
+		require.FileExists(t, local+"/unmounted")
+	})
+
+	t.Run("partial downloads", func(t *testing.T) {
+		local := t.TempDir()
+		root, err := os.OpenRoot(local)
+		require.NoError(t, err)
+		defer root.Close()
+		for _, isResumable := range []bool{false, true} {
+			file, _, err := openPartialFile(root, "large", isResumable)
+			require.NoError(t, err)
+			require.NoError(t, file.Close())
+		}
+		runLine(t, "sync --delete s3://runs/in "+local)
+		require.Len(t, readTree(t, local), 4)
+		runLine(t, "sync "+local+" s3://runs/backup")
+		require.Len(t, listURLs(t, "-r", "s3://runs/backup/"), 2)
+		files, err := listAssetFiles(local, "asset", nil)
+		require.NoError(t, err)
+		require.Len(t, files, 2)
+	})
+}
+
 func TestMoveAndDryRuns(t *testing.T) {
 	startCluster(t, nodetest.Options{})
 	putKeys(t, "runs", "in/a", "in/d/b", "inside")
@@ -99,6 +153,7 @@ func TestMoveAndDryRuns(t *testing.T) {
 	require.Equal(t, "delete s3://runs/in/a\n", runLine(t, "rm --dry-run --glob s3://runs/*/a"))
 	requireFailure(t, exitFailure, "mv", "--dry-run", "s3://runs/absent", "s3://runs/b")
 	requireFailure(t, exitFailure, "mv", "s3://runs/inside", "s3://absent/")
+	requireRefusal(t, "mv s3://runs/inside s3://runs/in/d", "write s3://runs/in/d/ to move into it")
 	require.Len(t, listURLs(t, "-r", "s3://runs/"), 3)
 	runLine(t, "mv -r s3://runs/in s3://runs/out")
 	runLine(t, "mv s3://runs/inside s3://runs/out/")
