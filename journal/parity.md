@@ -15,8 +15,23 @@ every 19 months: over a thousand times as often as a double failure of nodes. A 
 The CRC of a 64 KiB block does not say which sector is wrong. The correction tries each run of up to three sectors, 64 candidates for a block, and accepts the one that passes that CRC.
 A wrong one passes with a chance of 1.5 in 10^8, and the CRC-64 of the whole blob checks each repair again. That saves a CRC for each sector.
 
-Because every correction is verified, parity needs no durability. It is a third file that is never synced, so a write waits for nothing more. The scrub rewrites it if it differs, which also gives it to old copies.
+Because every correction is verified, parity needs no durability. It is a third file that is synced only when a segment is sealed, so a write waits for nothing more. The scrub rewrites it if it differs, which also gives it to old copies.
 A segment's parity follows its records once a second, from the page cache, outside the group commit. Old segments get theirs at one a second.
+
+## The parity of a segment
+
+A segment grows, so its last chunk's parity changes. The first form computed that chunk again from the file at each extension, and the whole segment after a crash. That replaced good parity by the parity of
+damaged bytes (N790). The rule is now that stored parity is only extended by the appended bytes, or replaced where all live records of the chunk pass their checksums. After a crash that needs the size which it covers.
+
+| Option | Result |
+| --- | --- |
+| Assume that the parity covers the whole segment | Wrong for the last chunk after any crash under load. It remains for files of format 4, with a renewal after the recovery |
+| Infer the size from the syndrome | Not built. Three bad sectors leave no intact stripe to compare, and the boundary may lie inside the damage |
+| The size in a file of its own | Not built. A crash between the two writes would apply the same bytes twice |
+| Compute the parity in the group commit, from memory | Not built. It would protect the first second too, but puts a second file on the write path |
+| Eight bytes after the last chunk's parity, in the same write | Chosen |
+
+A power loss can still separate that trailer from its parity. The renewal after the recovery repairs that, unless the same chunk also has a bad sector.
 
 ## When it is used
 

@@ -29,6 +29,8 @@ const (
 	nameChecksPerPass = 256
 	// uncoveredSegmentsPerPass paces the first parity of sealed segments, as after an upgrade.
 	uncoveredSegmentsPerPass = 1
+	// parityChecksPerPass paces renewSegmentParity, which reads a whole segment.
+	parityChecksPerPass = 2
 )
 
 // segmentState is a snapshot of the fields that Store.mutex guards.
@@ -149,7 +151,7 @@ func (s *Store) Compact(ctx context.Context) error {
 // flushSegments removes the segments without live records and updates the parity and index files of the others.
 func (s *Store) flushSegments() error {
 	var err error
-	uncoveredCount := 0
+	uncoveredCount, checkCount := 0, 0
 	for _, state := range s.listSegments() {
 		g := state.segment
 		if s.removeSegmentIfEmpty(g) {
@@ -162,6 +164,10 @@ func (s *Store) flushSegments() error {
 		}
 		if paritySize < state.size && (!isUncovered || uncoveredCount <= uncoveredSegmentsPerPass) {
 			err = cmp.Or(err, s.extendSegmentParity(g, state.size))
+		}
+		if checkCount < parityChecksPerPass && g.needsParityCheck.Swap(false) {
+			checkCount++
+			err = cmp.Or(err, s.renewSegmentParity(g))
 		}
 		err = cmp.Or(err, s.flushIndexFile(g))
 	}

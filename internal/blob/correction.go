@@ -53,17 +53,32 @@ func (s *Store) correctRecord(k key, damage error) (openCopy, error) {
 	if err != nil || e.isLarge() {
 		return openCopy{}, damage
 	}
-	record := s.correctRange(damagedRange{
-		dataPath: g.path + segmentSuffix, parityPath: g.path + paritySuffix, coveredSize: g.paritySize.Load(),
-		offset: e.getOffset(), length: e.getRecordSize(),
-		isIntact: func(record []byte) bool {
-			_, _, err := g.decodeRecord(e, record)
-			return err == nil
-		},
+	record := s.correctSegmentRange(g, e.getOffset(), e.getRecordSize(), func(record []byte) bool {
+		_, _, err := g.decodeRecord(e, record)
+		return err == nil
 	})
 	if record == nil {
 		return openCopy{}, damage
 	}
 	data, header, _ := g.decodeRecord(e, record) // isIntact has accepted it.
 	return openCopy{key: k, size: e.getSize(), checksum: header.checksum, data: data, label: header.label}, nil
+}
+
+// correctHeader returns bytes that start with the valid header at offset of g, or nil.
+func (s *Store) correctHeader(g *segment, offset int64) []byte {
+	length := min(maxHeaderSize, g.paritySize.Load()-offset)
+	if length < recordHeaderSize {
+		return nil
+	}
+	return s.correctSegmentRange(g, offset, length, func(content []byte) bool {
+		_, valid := decodeRecordHeader(content, g.salt)
+		return valid
+	})
+}
+
+func (s *Store) correctSegmentRange(g *segment, offset, length int64, isIntact func([]byte) bool) []byte {
+	return s.correctRange(damagedRange{
+		dataPath: g.path + segmentSuffix, parityPath: g.path + paritySuffix, coveredSize: g.paritySize.Load(),
+		offset: offset, length: length, isIntact: isIntact,
+	})
 }

@@ -4,7 +4,7 @@ package blob
 // PATH.data or PATH.segment, stripeCount sectors: sector N is the XOR of the chunk's sectors whose index is N modulo
 // stripeCount. Bytes past the file's end count as zeros.
 //
-// Parity is never synced, and may be missing, stale or damaged: a correction counts only if it passes the bytes' own
+// No write waits for parity, which may be missing, stale or damaged: a correction counts only if it passes the bytes' own
 // checksum. It is never written back either, since a task that has read the file must still see its verification fail.
 // See journal/parity.md.
 
@@ -15,8 +15,6 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/mobula-store/mobula/internal/chunkpool"
 )
 
 const (
@@ -71,48 +69,19 @@ func (s *Store) refreshParity(path string, chunk []byte, offset int64) {
 	}
 }
 
-// extendSegmentParity covers the first size bytes of g. The caller holds compactionMutex.
-func (s *Store) extendSegmentParity(g *segment, size int64) error {
-	start := g.paritySize.Load() / chunkSize * chunkSize
-	if err := s.space.checkFreeBytes(getParityOffset(size-start) + chunkParitySize); err != nil {
-		return nil //nolint:nilerr // A later pass adds the parity once there is space.
-	}
-	file, err := s.fs.OpenReadWrite(g.path+paritySuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	buffer := chunkpool.Allocate()
-	defer buffer.Release()
-	for offset := start; offset < size; offset += chunkSize {
-		chunk := buffer.Memory[:min(chunkSize, size-offset)]
-		readSectors(g.file, chunk, offset)
-		if err := writeParity(file, chunk, offset); err != nil {
-			return err
-		}
-		g.paritySize.Store(offset + int64(len(chunk)))
-	}
-	return nil
-}
-
-// recoverParitySize takes a segment whose table was written after its parity.
-func (s *Store) recoverParitySize(g *segment) {
-	info, err := s.fs.Stat(g.path + paritySuffix)
-	if err == nil && info.Size() == getParityOffset(roundUp(g.size, chunkSize)) {
-		g.paritySize.Store(g.size)
-	}
-}
-
-// readSectors fills buffer, with zeros in place of the sectors that cannot be read.
-func readSectors(file vfs.File, buffer []byte, offset int64) {
+// readSectors fills buffer, with zeros in place of the sectors that cannot be read. It returns their offsets.
+func readSectors(file vfs.File, buffer []byte, offset int64) (unreadableOffsets []int64) {
 	if readFull(file, buffer, offset) == nil {
-		return
+		return nil
 	}
 	for sector := range slices.Chunk(buffer, sectorSize) {
-		count, _ := file.ReadAt(sector, offset)
-		clear(sector[count:])
+		if count, _ := file.ReadAt(sector, offset); count < len(sector) {
+			clear(sector[count:])
+			unreadableOffsets = append(unreadableOffsets, offset)
+		}
 		offset += sectorSize
 	}
+	return unreadableOffsets
 }
 
 // damagedRange is bytes of a file that have failed their check.

@@ -37,14 +37,22 @@ func (s *Store) ensureBallast() error {
 func (s *Store) reclaimInPlace(g *segment, live []entry) error {
 	s.removePaths(s.ballastPath)
 	s.hasBallast = false
+	// A hole invalidates the parity of its chunk, which a damaged record needs.
+	_, isDamaged, err := s.findDamagedChunks(g, live)
+	if err != nil {
+		return err
+	}
 	file, err := s.fs.OpenReadWrite(g.path+segmentSuffix, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
+	g.needsParityCheck.Store(true)
 	punchRange := func(start, end int64) {
-		start, end = (start+diskBlockSize-1)/diskBlockSize*diskBlockSize, end/diskBlockSize*diskBlockSize
-		if start < end && err == nil {
-			err = punchHole(file, start, end-start)
+		start, end = roundUp(start, diskBlockSize), end/diskBlockSize*diskBlockSize
+		for ; start < end && err == nil; start = roundUp(start+1, chunkSize) {
+			if !isDamaged[start/chunkSize] {
+				err = punchHole(file, start, min(end, roundUp(start+1, chunkSize))-start)
+			}
 		}
 	}
 	var offset int64

@@ -19,6 +19,7 @@ const (
 	recordHeaderSize = 40
 	encodedKeySize   = 20
 	dataSizeBits     = 21
+	maxHeaderSize    = recordHeaderSize + 1<<(32-dataSizeBits)
 )
 
 var littleEndian = binary.LittleEndian
@@ -63,26 +64,31 @@ func decodeRecordHeader(buffer []byte, salt uint32) (header recordHeader, valid 
 	return header, header.size <= MaxSmallSize
 }
 
-// scanRecords returns an entry for each valid record header in content. Entries with damaged data have corruptFlag.
-func scanRecords(content []byte, number, salt uint32) []entry {
+// scanRecords returns an entry for each valid record header in content, and for each that correctHeader returns
+// for the offset at which one is expected. Entries with a damaged header or data have corruptFlag.
+func scanRecords(content []byte, number, salt uint32, correctHeader func(offset int) []byte) []entry {
 	var entries []entry
-	for offset := 0; offset < len(content); {
-		distance := bytes.Index(content[offset:], []byte(recordMagic))
-		if distance < 0 {
-			break
+	for offset := 0; ; {
+		header, isIntact := decodeRecordHeader(content[min(offset, len(content)):], salt)
+		isKnown := isIntact
+		if !isKnown {
+			header, isKnown = decodeRecordHeader(correctHeader(offset), salt)
 		}
-		offset += distance
-		header, valid := decodeRecordHeader(content[offset:], salt)
-		if !valid {
-			offset++
-			continue
+		for !isKnown {
+			offset = min(offset+1, len(content))
+			distance := bytes.Index(content[offset:], []byte(recordMagic))
+			if distance < 0 {
+				return entries
+			}
+			offset += distance
+			header, isIntact = decodeRecordHeader(content[offset:], salt)
+			isKnown = isIntact
 		}
 		e := makeSmallEntry(header.key, number, int64(offset), header.size, len(header.label))
 		offset += int(e.getRecordSize())
-		if offset > len(content) || checksum.Compute(content[offset-header.size:offset]) != header.checksum {
+		if !isIntact || offset > len(content) || checksum.Compute(content[offset-header.size:offset]) != header.checksum {
 			e.location |= corruptFlag
 		}
 		entries = append(entries, e)
 	}
-	return entries
 }

@@ -149,15 +149,16 @@ func (s *Store) recoverSegment(g *segment) error {
 		return classifyReadError(g.path+segmentSuffix, err)
 	}
 	g.size = info.Size()
-	if stored.hasTable {
-		s.recoverParitySize(g)
-	} else {
-		content, err := readFile(s.fs, g.path+segmentSuffix)
+	g.paritySize.Store(s.readParitySize(g))
+	g.needsParityCheck.Store(!stored.hasTable || g.paritySize.Load() < g.size)
+	if !stored.hasTable {
+		content := make([]byte, g.size)
+		unreadableOffsets, err := s.readSegment(g, content, 0)
 		if err != nil {
 			return err
 		}
-		stored.entries = scanRecords(content, g.number, g.salt)
-		s.rewriteLastBatch(g, content, stored.entries)
+		stored.entries = scanRecords(content, g.number, g.salt, func(offset int) []byte { return s.correctHeader(g, int64(offset)) })
+		s.rewriteLastBatch(g, content, unreadableOffsets, stored.entries)
 	}
 	if g.file, err = s.fs.Open(g.path + segmentSuffix); err != nil {
 		return classifyReadError(g.path+segmentSuffix, err)
@@ -181,12 +182,19 @@ func (s *Store) recoverSegment(g *segment) error {
 // rewriteLastBatch makes the end of a segment durable, or else marks the entries there as corrupt, so that they are
 // repaired. After a process crash, the last batch may be in the page cache only. If its fsync had failed, those
 // pages are clean, and another fsync would succeed without writing them. The rewrite is in place, because the disk
-// may be full.
-func (s *Store) rewriteLastBatch(g *segment, content []byte, entries []entry) {
+// may be full. It leaves out the unreadable sectors, which a later read may still return.
+func (s *Store) rewriteLastBatch(g *segment, content []byte, unreadableOffsets []int64, entries []entry) {
 	offset := int64(max(len(content)-maxUnsyncedBytes, 0))
 	file, err := s.fs.OpenReadWrite(g.path+segmentSuffix, vfs.WriteCategoryUnspecified)
 	if err == nil {
-		if _, err = file.WriteAt(content[offset:], offset); err == nil {
+		start := offset
+		for _, end := range append(unreadableOffsets, int64(len(content))) {
+			if start < end && err == nil {
+				_, err = file.WriteAt(content[start:end], start)
+			}
+			start = max(start, end+sectorSize)
+		}
+		if err == nil {
 			err = file.SyncData()
 		}
 		err = errors.Join(err, file.Close())

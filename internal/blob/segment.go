@@ -31,9 +31,13 @@ type segment struct {
 	references atomic.Int32
 	// paritySize is the part of the file that its parity covers. It changes under Store.compactionMutex.
 	paritySize atomic.Int64
+	// needsParityCheck requests renewSegmentParity.
+	needsParityCheck atomic.Bool
 
 	// Guarded by Store.mutex.
 	size, liveBytes int64
+	// verifiedBytes is the progress of the current pass of the scrub.
+	verifiedBytes int64
 	// A sealed segment gains no more index entries.
 	sealed bool
 	// needsTable means that the index file must be rewritten once the segment is sealed.
@@ -126,7 +130,7 @@ func (g *segment) discardRecord(e entry) {
 	g.deletedOffsets = append(g.deletedOffsets, uint32(e.getOffset()))
 }
 
-// collectLiveEntries returns the entries that point into the sealed segment g.
+// collectLiveEntries returns the entries that point into g. Records that are appended meanwhile may be absent.
 func (s *Store) collectLiveEntries(g *segment) []entry {
 	const entriesPerLock = 8192
 	var entries []entry

@@ -89,8 +89,9 @@ func (s *Store) flushIndexFile(g *segment) error {
 	g.deletedOffsets, g.needsTable = nil, g.needsTable && !rewrite
 	s.mutex.Unlock()
 
-	var err error
+	var err, parityErr error
 	if rewrite {
+		parityErr = s.syncSegmentParity(g)
 		err = s.writeTable(g)
 	} else if len(deletedOffsets) > 0 {
 		err = s.appendDeletions(g, deletedOffsets)
@@ -100,7 +101,7 @@ func (s *Store) flushIndexFile(g *segment) error {
 		g.needsTable = true
 		s.mutex.Unlock()
 	}
-	return err
+	return errors.Join(err, parityErr)
 }
 
 func (s *Store) writeTable(g *segment) error {

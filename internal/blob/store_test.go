@@ -155,7 +155,7 @@ func TestScanIgnoresRecordsInsideData(t *testing.T) {
 	content := appendRecord(nil, 2, key{sequence: 1}, inner, checksum.Compute(inner), nil)
 	content = appendRecord(content, 2, key{sequence: 2}, nil, 0, nil)
 	content[10] ^= 1
-	require.Equal(t, []entry{makeSmallEntry(key{sequence: 2}, 7, int64(recordHeaderSize+len(inner)), 0, 0)}, scanRecords(content, 7, 2))
+	require.Equal(t, []entry{makeSmallEntry(key{sequence: 2}, 7, int64(recordHeaderSize+len(inner)), 0, 0)}, scanRecords(content, 7, 2, func(int) []byte { return nil }))
 }
 
 func TestCorruptRecordSurvivesCompactionAsCorrupt(t *testing.T) {

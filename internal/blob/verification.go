@@ -21,6 +21,7 @@ func (s *Store) verifyRecord(ctx context.Context, e entry) error {
 		record := make([]byte, e.getRecordSize())
 		if err = readPathAt(s.uncachedFS, g.path+segmentSuffix, record, e.getOffset()); err == nil {
 			if _, _, err = g.decodeRecord(e, record); err == nil {
+				s.recordVerification(g, e)
 				return nil
 			}
 		}

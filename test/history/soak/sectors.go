@@ -94,7 +94,7 @@ func (r *run) chooseSectors(nodes []devcluster.NodeStatus, random *rand.Rand) (s
 		paths := listFiles(disk, filepath.Join(node.DataDirectory, "blobs", "large"), ".data")
 		for _, path := range append(paths, segments[:max(len(segments)-1, 0)]...) {
 			data, parity := readFile(disk, path), readFile(disk, strings.TrimSuffix(path, filepath.Ext(path))+".parity")
-			if len(data) > 0 && bytes.Equal(parity, computeParity(data)) {
+			if len(data) > 0 && bytes.HasPrefix(parity, computeParity(data)) {
 				offset := random.IntN(len(data)) / sectorSize * sectorSize
 				sectors = append(sectors, sector{disk, path, offset, min(sectorSize, len(data)-offset)})
 			}
