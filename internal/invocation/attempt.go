@@ -45,6 +45,8 @@ type Attempt struct {
 	IsPresigned bool
 	// AdmittedMs is a shard time at which the key's shard had no fence against the attempt, or zero.
 	AdmittedMs atomic.Int64
+	// IsRefusedByShard means that a shard has evaluated the attempt's condition, and has fenced its refusal.
+	IsRefusedByShard atomic.Bool
 	// HeaderHash is zero unless a resend would lack this attempt's ID. A resend has the same hash. See IdentifyByHeaders.
 	HeaderHash uint64
 	// These are set with HeaderHash. RetriesUnavailable means that the program is known to retry after a 503. BegunAt is a local time.
@@ -179,7 +181,5 @@ func (p *prolongation) renewDeadline() {
 	}
 }
 
-// MayDependOnState reports whether an HTTP status can refuse an attempt although an earlier one was applied.
-func MayDependOnState(status int) bool {
-	return status == http.StatusNotFound || status == http.StatusConflict
-}
+// IsRefusal reports whether an HTTP status promises that no attempt takes effect.
+func IsRefusal(status int) bool { return status/100 == 4 }

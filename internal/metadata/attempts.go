@@ -83,6 +83,11 @@ func (c *Client) sendAttempt(ctx context.Context, ticket *Ticket, mutation *meta
 			}
 		case metadatapb.Code_CODE_ALREADY_APPLIED:
 			return outcome, &AlreadyAppliedError{outcome.Object}
+		case metadatapb.Code_CODE_PRECONDITION_FAILED, metadatapb.Code_CODE_NO_SUCH_KEY:
+			if mutation.Attempt != nil {
+				invocation.GetAttempt(ctx).IsRefusedByShard.Store(true)
+			}
+			return outcome, err
 		default:
 			return outcome, err
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
@@ -86,6 +87,7 @@ func TestGatewayRoutesPathsUnchanged(t *testing.T) {
 	} {
 		request, err := http.NewRequest(test.method, c.WestURL+test.path, nil)
 		require.NoError(t, err)
+		request.Header.Set(api.AddressingHeader, api.PathStyle)
 		response, err := client.Do(request)
 		require.NoError(t, err)
 		require.NoError(t, response.Body.Close())

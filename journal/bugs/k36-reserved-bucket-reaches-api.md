@@ -1,16 +1,15 @@
-# K36: an S3 request for the bucket `_mobula` can run as an API call (partly fixed)
+# K36: an S3 request for the bucket `_mobula` ran as an API call
 
 **Found by** a model review of request routing.
 
-**Symptom.** A header-signed request from a client that is no AWS SDK runs as a call, with the signer's own rights.
+**Symptom.** A header-signed GET, POST or JSON PUT from a client that is no known S3 client ran as a call, with the signer's own rights.
 
-**Cause.** Calls may omit the addressing header on an endpoint name, so both requests have the same bytes.
+**Cause.** Calls could omit the addressing header on an endpoint name, so both requests had the same bytes.
 
-**Partial fix.** The user agents of rclone, s5cmd, htslib, MinIO and s3fs now count as S3 clients too (`testS3RequestsNeverCallTheAPI`). No cost.
+**Failed attempts.** Version 3 recognized S3 clients by their user agents, and [version 4](../client-data-loss.md) required the header for DELETE and other PUTs. No rule can refuse one of two equal requests and serve the other.
 
-**Why the rest stays.** A GET, PUT or DELETE of such a key has exactly the bytes of a call, so no rule can refuse one and serve the other.
-Requiring the header would close it, and was rejected: version 2's page on the API allows a program to omit it, and those programs must keep working.
+**Fix.** Every call needs the signed header. The list of user agents is gone.
 
-**Test.** `TestKnownBugK36ReservedBucketReachesTheAPI`.
+**Cost.** A script that left the header out gets a 400 that names it. Every released client and the console send it.
 
-This describes version 3. [Version 4](../client-data-loss.md) replaces it.
+**Test.** `testS3RequestsNeverCallTheAPI`.

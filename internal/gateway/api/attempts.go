@@ -34,7 +34,7 @@ func (h *handler) beginAttempt(c *call) error {
 
 // confirmRefusal replaces a refusal with success if another attempt has made the change, such as the deletion of the user that is now absent.
 func (h *handler) confirmRefusal(c *call, r *route, refusal error) error {
-	if status, _ := classifyError(refusal); !r.changesMap() || !invocation.MayDependOnState(status) {
+	if status, _ := classifyError(refusal); !r.changesMap() || !invocation.IsRefusal(status) {
 		return refusal
 	}
 	if isApplied, err := h.objects.ConfirmEarlierChange(c.Context()); !isApplied || err != nil || r.replyType != nil {

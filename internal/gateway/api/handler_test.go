@@ -80,6 +80,7 @@ func TestRejectsBadRequests(t *testing.T) {
 	} {
 		request, err := http.NewRequest(test.method, cluster.EastURL+api.PathPrefix+strings.ReplaceAll(test.path, ";", "%3B"), strings.NewReader(test.body))
 		require.NoError(t, err)
+		request.Header.Set(api.AddressingHeader, api.PathStyle)
 		if test.isForm {
 			request.Header.Set("Content-Type", "multipart/form-data; boundary=B")
 		}

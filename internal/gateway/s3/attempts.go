@@ -5,14 +5,11 @@ import (
 	"errors"
 	"net/http"
 
+	"github.com/mobula-store/mobula/internal/gateway/auth"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/object"
 )
-
-// authorizationCodes are the refusals that fence nothing, because the caller may not write.
-var authorizationCodes = map[string]bool{"AccessDenied": true, "SignatureDoesNotMatch": true}
 
 // changesMap reports whether selected, a write, is a command of the control group.
 func (e *exchange) changesMap(selected *operation) bool {
@@ -25,7 +22,7 @@ func (e *exchange) runMapChange(selected *operation) error {
 		return err
 	}
 	refusal := e.runOnCurrentBucket(selected)
-	if refusal == nil || !invocation.MayDependOnState(classifyError(refusal).Status) {
+	if refusal == nil || !invocation.IsRefusal(classifyError(refusal).Status) {
 		return refusal
 	}
 	if isApplied, err := e.objects.ConfirmEarlierChange(e.ctx); !isApplied || err != nil {
@@ -37,7 +34,7 @@ func (e *exchange) runMapChange(selected *operation) error {
 	return nil
 }
 
-// runAttempt runs selected. Once it has answered a retry of a write with success or a 4xx, no earlier attempt takes effect.
+// runAttempt runs selected. Once it has answered a write with success or a 4xx, no earlier attempt or duplicate takes effect.
 func (e *exchange) runAttempt(selected *operation) error {
 	if selected.method == http.MethodGet || selected.method == http.MethodHead {
 		return e.runOnCurrentBucket(selected)
@@ -55,12 +52,12 @@ func (e *exchange) runAttempt(selected *operation) error {
 	if e.admissionTimer != nil {
 		e.admissionTimer.Stop()
 	}
-	if err != nil && (e.attempt.IsRetry() || e.attempt.ID != 0 && mayRefuseFromState(selected, err)) {
-		if failure := classifyError(err); failure.Status/100 == 4 && !authorizationCodes[failure.Code] {
-			if fenceErr := e.objects.RefuseAttempts(e.ctx, e.bucket, e.key); fenceErr != nil {
-				err = fenceErr
-			}
+	if err != nil && e.needsRefusalFence(classifyError(err)) {
+		bucket := e.bucket
+		if classifyError(err).Status == http.StatusForbidden { // One shard suffices, although the bucket was not opened.
+			bucket = cmp.Or(bucket, e.objects.Member.GetMap().GetBucket(e.bucketName))
 		}
+		err = cmp.Or(e.objects.RefuseAttempts(e.ctx, bucket, e.key), err)
 	}
 	if applied, isApplied := errors.AsType[*metadata.AlreadyAppliedError](err); isApplied {
 		if versionID := applied.Version.GetCopySourceVersionId(); versionID != "" {
@@ -79,10 +76,18 @@ func (e *exchange) runAttempt(selected *operation) error {
 	return err
 }
 
-// mayRefuseFromState reports whether err may be the gateway's own refusal, for a cause that can differ for a proxy's duplicate of the
-// request, which has the same number. The refusals of a shard have their fences, and the others follow from the request alone.
-func mayRefuseFromState(selected *operation, err error) bool {
-	return selected.copies || selected.name == "CompleteMultipartUpload" || errors.Is(err, object.ErrQuotaExceeded) || errors.Is(err, object.ErrNoSuchBucket)
+// needsRefusalFence reports whether failure is a 4xx that another attempt could contradict. That includes a proxy's
+// duplicate of a first attempt, which may meet another state.
+func (e *exchange) needsRefusalFence(failure *auth.Error) bool {
+	switch {
+	case e.attempt.ID == 0, !invocation.IsRefusal(failure.Status), failure.Code == "SignatureDoesNotMatch":
+		return false
+	case e.attempt.IsRetry():
+		return true
+	default:
+		// A request whose body has not arrived can propose nothing.
+		return !e.attempt.IsRefusedByShard.Load() && failure.Code != "IncompleteBody" && failure.Code != "RequestTimeout"
+	}
 }
 
 // keepAdmitted precedes the part of a write that takes time in proportion to its size.

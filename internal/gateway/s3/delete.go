@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"net/http"
@@ -31,7 +32,11 @@ func (e *exchange) deleteObject() error {
 	}
 	version, err := e.deleteVersion(request)
 	if errors.Is(err, metadata.ErrPartChanged) {
-		return errOtherVersion
+		// The version is not current. This read only selects the status.
+		_, err = e.objects.GetObject(e.ctx, e.bucket, e.key)
+		return cmp.Or[error](err, errOtherVersion)
+	} else if errors.Is(err, metadata.ErrPreconditionFailed) && request.Condition.GetSourceBlobId() != nil {
+		return metadata.ErrNoSuchKey // The current version is a delete marker.
 	} else if err != nil {
 		return err
 	}
@@ -55,14 +60,11 @@ func (e *exchange) addVersionCondition(request *metadatapb.DeleteObject) error {
 	if request.VersionId != "" || request.Condition != nil {
 		return newNotImplemented("%s with a version ID or another condition", errOtherVersion.header)
 	}
-	current, err := e.objects.GetObject(e.ctx, e.bucket, e.key)
-	if err != nil {
-		return err
-	}
-	if current.FormatVersion() != e.getHeader(api.IfVersionHeader) {
+	id := metadatapb.ParseVersion(e.getHeader(api.IfVersionHeader))
+	if id == nil {
 		return errOtherVersion
 	}
-	request.Condition = &metadatapb.Condition{SourceBlobId: current.Blob.GetId()}
+	request.Condition = &metadatapb.Condition{SourceBlobId: id}
 	return nil
 }
 

@@ -262,6 +262,8 @@ func TestAPI(t *testing.T) {
 		"resent map changes":     testResentMapChanges,
 		"header with a tab":      testHeaderWithATab,
 		"resend at the quota":    testResendUnderAFullQuota,
+		"refused first attempts": testDuplicateOfARefusedFirstAttemptChangesNothing,
+		"resent version delete":  testResentDeleteOfAVersionGetsItsOutcome,
 		"damaged retries":        testRetryAfterDamagedBody,
 		"conditional retries":    testConditionalRetryAfterAnotherWrite,
 		"one create-only winner": testOneCreateOnlyWinner,

@@ -1,9 +1,7 @@
 package s3
 
 import (
-	"mime"
 	"net/http"
-	"regexp"
 	"strings"
 
 	"github.com/mobula-store/mobula/api"
@@ -13,23 +11,10 @@ import (
 // reservedSegment starts the paths of the gateway's own endpoints. It is no valid bucket name, but may start a virtual-hosted key.
 const reservedSegment = "_mobula"
 
-// s3ClientPattern matches the user agents of programs that send only S3 requests.
-var s3ClientPattern = regexp.MustCompile(`(?i)aws-sdk|botocore|\b(aws-cli|rclone|s5cmd|htslib|minio-\w+|s3fs)/`)
-
 // IsAPICall reports whether request is for the JSON API. The bucket and key of an S3 request are often a third party's
-// text, so the path never decides alone: the request must declare its addressing, or its host must be unable to name a bucket.
+// text, so the path never decides alone: the request must declare its addressing.
 func (h *Handler) IsAPICall(request *http.Request) bool {
-	switch {
-	case !strings.HasPrefix(request.URL.Path, api.PathPrefix) || hasQuerySignature(request):
-		return false
-	case declaresPathStyle(request):
-		return true
-	case request.Method == http.MethodDelete, request.Method == http.MethodPut && !hasJSONBody(request):
-		return false // An S3 request for the bucket "_mobula" must change nothing.
-	}
-	// An S3 client reaches this path only through the bucket name "_mobula".
-	isSDK := request.Header.Get("Amz-Sdk-Invocation-Id") != "" || s3ClientPattern.MatchString(request.UserAgent())
-	return !isSDK && isEndpointName(normalizeHostName(request.Host), h.domains)
+	return strings.HasPrefix(request.URL.Path, api.PathPrefix) && declaresPathStyle(request) && !hasQuerySignature(request)
 }
 
 // IsAnonymousRead reports whether request may be for the console or a probe: an unsigned GET or HEAD that is not known to be virtual-hosted.
@@ -39,11 +24,6 @@ func (h *Handler) IsAnonymousRead(request *http.Request) bool {
 	}
 	bucket, _ := matchDomain(normalizeHostName(request.Host), h.domains)
 	return bucket == ""
-}
-
-func hasJSONBody(request *http.Request) bool {
-	mediaType, _, _ := mime.ParseMediaType(request.Header.Get("Content-Type"))
-	return mediaType == "application/json"
 }
 
 func hasQuerySignature(request *http.Request) bool {

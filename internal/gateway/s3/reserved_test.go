@@ -2,7 +2,6 @@ package s3_test
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"strings"
 	"testing"
@@ -15,8 +14,6 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
-	"github.com/mobula-store/mobula/internal/node/nodetest"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // newHostRequest returns a request for host. It is signed with credentials, unless they are empty.
@@ -82,18 +79,10 @@ func testS3RequestsNeverCallTheAPI(t *testing.T, f *fixture) {
 	require.NoError(t, err)
 	require.Equal(t, http.StatusBadRequest, f.sendRequest(request).status)
 
-	for _, userAgent := range []string{"rclone/v1.60.1", "htslib/1.21 libcurl/8.14.1"} {
-		request = f.newHostRequest(administrator, "GET", "127.0.0.1", api.PathPrefix+"admin/users", nil)
-		request.Header.Set("User-Agent", userAgent)
-		require.Contains(t, f.sendRequest(request).body, "InvalidBucketName", userAgent)
+	for _, method := range []string{"GET", "DELETE", "PUT", "POST"} {
+		request = f.newHostRequest(administrator, method, "127.0.0.1", path, http.Header{"Content-Type": {"application/json"}})
+		require.Contains(t, f.sendRequest(request).body, "InvalidBucketName", method)
 	}
-	for _, method := range []string{"DELETE", "PUT"} {
-		require.Contains(t, f.sendRequest(f.newHostRequest(administrator, method, "127.0.0.1", path, nil)).body, "InvalidBucketName", method)
-	}
-
-	request = f.newHostRequest(administrator, "GET", "127.0.0.1", api.PathPrefix+"admin/users", nil)
-	request.Header.Set("User-Agent", "MinION-uploader/1.0")
-	require.Contains(t, f.sendRequest(request).body, victim)
 
 	// Whoever holds a signed S3 request cannot add the declaration.
 	request = f.newHostRequest(administrator, "DELETE", "absent.localhost", path, nil)
@@ -104,7 +93,7 @@ func testS3RequestsNeverCallTheAPI(t *testing.T, f *fixture) {
 	}
 
 	declaration := http.Header{api.AddressingHeader: {api.PathStyle}}
-	require.Contains(t, f.sendRequest(f.newHostRequest(administrator, "GET", "127.0.0.1", api.PathPrefix+"admin/users", nil)).body, victim)
+	require.Contains(t, f.sendRequest(f.newHostRequest(administrator, "GET", "127.0.0.1", api.PathPrefix+"admin/users", declaration)).body, victim)
 	require.Equal(t, http.StatusNoContent, f.sendRequest(f.newHostRequest(administrator, "DELETE", *f.bucket+".example.test", path, declaration)).status)
 }
 
@@ -153,15 +142,4 @@ func testDottedBucketInUnknownDomain(t *testing.T, f *fixture) {
 		require.Contains(t, reply.body, "--http-domain", request)
 	}
 	f.requireObject("key", []byte("kept"))
-}
-
-func TestKnownBugReservedBucketCanReadTheAPI(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, nodetest.New(t, nodetest.Options{}))
-	administrator := aws.Credentials{AccessKeyID: f.AccessKey, SecretAccessKey: f.SecretKey}
-	var violation error
-	if f.sendRequest(f.newHostRequest(administrator, "GET", "127.0.0.1", "/_mobula/v1/admin/users", nil)).status == http.StatusOK {
-		violation = errors.New("GetObject of s3://_mobula/v1/admin/users listed the users")
-	}
-	testenv.ExpectBug(t, "K36", violation)
 }

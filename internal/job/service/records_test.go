@@ -121,6 +121,7 @@ func TestResultsAreNotResumedAfterAListingWithGaps(t *testing.T) {
 	requestResults := func(id, query string) (statusCode int) {
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, f.cluster.EastURL+api.PathPrefix+"jobs/"+id+"/results?"+query, nil)
 		require.NoError(t, err)
+		request.Header.Set(api.AddressingHeader, api.PathStyle)
 		request.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 		credentials := aws.Credentials{AccessKeyID: f.cluster.AccessKey, SecretAccessKey: f.cluster.SecretKey}
 		require.NoError(t, v4.NewSigner().SignHTTP(t.Context(), credentials, request, "UNSIGNED-PAYLOAD", "s3", "any", time.Now()))

@@ -281,12 +281,15 @@ func (m *Machine) refuseAttempts(mutation *metadatapb.Mutation) *metadatapb.Outc
 		}
 	}
 	outcome, found := m.findEarlierVersion(mutation)
+	// CODE_OK of a delete marker would tell the gateway that nothing was applied.
+	isApplied := found && outcome.GetCode() == metadatapb.Code_CODE_OK
 	if !found && mutation.GetRefuseAttempts().ChecksAnySuccess {
 		for key, fence := range m.readFences(m.header, attempt) {
-			if len(key) > numberKeySize && fence.Outcome.GetCode() == metadatapb.Code_CODE_OK {
-				return newVoidOutcome("another attempt of the request has been applied, but this one cannot be answered, as after the deletion of its bucket")
-			}
+			isApplied = isApplied || len(key) > numberKeySize && fence.Outcome.GetCode() == metadatapb.Code_CODE_OK
 		}
+	}
+	if isApplied {
+		return newVoidOutcome("another attempt of the request has been applied, but this one cannot be answered, as after the deletion of its bucket")
 	}
 	return outcome
 }
