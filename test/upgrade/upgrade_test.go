@@ -93,6 +93,7 @@ func testReleaseClusterOpensWhole(t *testing.T, r release) {
 					require.Equal(t, written, data)
 				}
 			}
+			finalizeUpgrade(t, c.Cluster)
 			c.completeUpload(c.openUpload, c.firstPart)
 			c.requireVersions()
 			c.requireGrants()
@@ -115,6 +116,14 @@ func testReleaseClusterOpensWhole(t *testing.T, r release) {
 			}
 		})
 	}
+}
+
+func finalizeUpgrade(t *testing.T, c *harness.Cluster) {
+	harness.WaitUntil(t, func(collector *assert.CollectT) {
+		status, err := c.East.FinalizeUpgrade(t.Context(), api.FinalizeRequest{})
+		require.NoError(collector, err)
+		assert.EqualValues(collector, format.Current, status.ActiveVersion)
+	})
 }
 
 func requireNoRebuild(t *testing.T, c *harness.Cluster) {
@@ -188,7 +197,11 @@ func waitForLogLine(t *testing.T, c *harness.Cluster, node, expected string) {
 }
 
 func TestReleaseAndCurrentCodeRefuseEachOther(t *testing.T) {
-	runForEachRelease(t, testReleaseAndCurrentCodeRefuseEachOther)
+	runForEachRelease(t, func(t *testing.T, r release) {
+		if r.version < format.OldestActive {
+			testReleaseAndCurrentCodeRefuseEachOther(t, r)
+		}
+	})
 }
 
 func testReleaseAndCurrentCodeRefuseEachOther(t *testing.T, r release) {
@@ -221,10 +234,10 @@ func testReleaseAndCurrentCodeRefuseEachOther(t *testing.T, r release) {
 		if r.version == format.Version1 {
 			refusal = "belongs to .*format="
 		}
-		waitForLogLine(t, c, node, fmt.Sprint(refusal, format.Current))
+		waitForLogLine(t, c, node, fmt.Sprint(refusal, format.OldestActive))
 		require.NoError(t, os.Remove(filepath.Join(c.GetDataDirectory(node), "identity")))
 		_ = c.Start(ctx, node) // The node may listen before it fails.
-		waitForLogLine(t, c, node, fmt.Sprint("format version (is )?", format.Current))
+		waitForLogLine(t, c, node, fmt.Sprint("format version (is )?", format.OldestActive))
 	}
 	require.NoError(t, c.Down(ctx))
 	startCurrentBinary(c)

@@ -46,7 +46,9 @@ type Config struct {
 	Directory, Binary string
 	// NextBinary is a build with mutation.NextVersionEdits, which UpgradeFault needs.
 	NextBinary string
-	Seed       uint64
+	// IsNextBinaryUnedited means that NextBinary lacks those edits, because Binary is an earlier release.
+	IsNextBinaryUnedited bool
+	Seed                 uint64
 	// Faults names the faults to draw from; the default is all. Each occurs once before any repeats.
 	Faults []string
 	// FaultCount is the number of faults. The default is the length of Faults.

@@ -1,14 +1,12 @@
 package soak
 
 import (
-	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mobula-store/mobula/test/history"
 	"github.com/mobula-store/mobula/test/history/mutation"
 )
 
@@ -26,25 +24,12 @@ func TestPromisesHoldWithBadSectorsAndWithoutASite(t *testing.T) {
 }
 
 func requirePromises(t *testing.T, faults ...string) {
-	directory, err := os.MkdirTemp("", "mobula-soak-")
-	require.NoError(t, err)
-	config := Config{
-		Directory: filepath.Join(directory, "cluster"), Binary: filepath.Join(directory, "mobula"), Seed: 1, GroupCount: 2, Log: t.Output(),
-		Faults: faults,
-	}
+	directory := t.TempDir()
+	config := Config{Binary: filepath.Join(directory, "mobula"), Faults: faults}
 	require.NoError(t, mutation.BuildBinary(config.Binary))
 	if slices.Contains(faults, UpgradeFault) {
 		config.NextBinary = filepath.Join(directory, "mobula-next")
 		require.NoError(t, mutation.BuildBinary(config.NextBinary, mutation.NextVersionEdits...))
 	}
-	h, err := Run(t.Context(), config)
-	require.NoError(t, err)
-	violations := h.FindViolations(history.Options{WithJobs: true})
-	h.WriteSummary(t.Output(), violations)
-	if len(violations) > 0 {
-		require.NoError(t, h.WriteFile(filepath.Join(directory, "history.json.gz")))
-		t.Fatalf("%d violations; the history and the logs are in %s", len(violations), directory)
-	}
-	require.Len(t, h.Faults, len(config.Faults))
-	require.NoError(t, os.RemoveAll(directory))
+	RequirePromises(t, config)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/test/history/mutation"
 )
 
@@ -114,6 +115,13 @@ func (r *run) finalizeWithoutANode() error {
 func (r *run) checkActiveVersion(isNextVersion bool) error {
 	const bucket, key = "upgrade", "key"
 	writer := r.recorder.Failover
+	if r.IsNextBinaryUnedited {
+		status, err := writer.GetUpgradeStatus(r.ctx)
+		if err == nil && (status.ActiveVersion == format.Current) != isNextVersion {
+			err = fmt.Errorf("version %d is active, and the next version's activation is %t", status.ActiveVersion, isNextVersion)
+		}
+		return err
+	}
 	if err := writer.CreateBucket(r.ctx, bucket); err != nil && client.GetErrorCode(err) != "BucketAlreadyOwnedByYou" {
 		return err
 	}
