@@ -19,9 +19,10 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-func TestEmptiedNodeAtANewAddressIsNotFoundWithoutASeed(t *testing.T) {
+func TestKnownBugNewAddressOfAnEmptiedNodePreventsARestore(t *testing.T) {
 	const moved = "witness-metadata-1"
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	f.waitForMarks()
@@ -41,7 +42,11 @@ func TestEmptiedNodeAtANewAddressIsNotFoundWithoutASeed(t *testing.T) {
 	replacement, err := node.Start(config)
 	require.NoError(t, err)
 	defer replacement.Close()
-	require.False(t, recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).IsControlGroupLost(f.ctx))
+	var violation error
+	if !recovery.NewService(f.objects, topology.NewAdministrator(f.objects)).IsControlGroupLost(f.ctx) {
+		violation = errors.New("every node runs, and the gateway does not recognize the loss that admits the initial key")
+	}
+	testenv.ExpectBug(t, "N320", violation)
 }
 
 func TestRestoreFromReplicasOfAnEarlierSecretsKeyKeepsItsAdministrator(t *testing.T) {

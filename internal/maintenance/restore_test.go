@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -24,6 +25,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // restartNodes stops all nodes that have role, calls change with each data directory, and starts them again.
@@ -446,14 +448,18 @@ func TestRestoreFromAnOldReplicaRevivesNoKeyOrLifecycleRule(t *testing.T) {
 }
 
 // Only the row of an expired writer makes a shard decide on a sequence that the writer never used.
-func TestExpiredWriterKeepsItsRow(t *testing.T) {
+func TestKnownBugExpiredWriterKeepsItsRow(t *testing.T) {
 	f, unused := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), &blobpb.WriteID{Writer: 1, Sequence: 1}
 	require.NoError(t, f.objects.Metadata.ExpireWriter(f.ctx, 0, unused.Writer))
 	_, err := f.client.DeleteKeptCopies(f.ctx)
 	require.NoError(t, err)
 	statuses, err := f.objects.Metadata.ClassifyCopies(f.ctx, []*blobpb.Copy{{Id: unused}})
 	require.NoError(t, err)
-	require.Equal(t, metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE, statuses[0])
+	var violation error
+	if statuses[0] == metadatapb.CopyStatus_COPY_STATUS_UNREFERENCEABLE {
+		violation = errors.New("the shard still has the row of a writer without copies")
+	}
+	testenv.ExpectBug(t, "K31", violation)
 }
 
 func TestRestoreRevivesNoRemovedStorageNode(t *testing.T) {

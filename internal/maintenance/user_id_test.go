@@ -3,9 +3,11 @@ package maintenance_test
 import (
 	"fmt"
 	"testing"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-func TestNewUserCanGetTheIDOfOneThatAnUnmarkedRollbackLost(t *testing.T) {
+func TestKnownBugNewUserGetsTheIDOfARolledBackOne(t *testing.T) {
 	const userCount = 32
 	isLost := map[uint64]bool{}
 	f, _ := newFixtureWithLostBucket(t, func(f *fixture) {
@@ -13,10 +15,11 @@ func TestNewUserCanGetTheIDOfOneThatAnUnmarkedRollbackLost(t *testing.T) {
 			isLost[f.CreateUser(fmt.Sprint("lost-", index)).UserId] = true
 		}
 	})
-	for index := range userCount {
-		if isLost[f.CreateUser(fmt.Sprint("new-", index)).UserId] {
-			return
+	var violation error
+	for index := 0; index < userCount && violation == nil; index++ {
+		if id := f.CreateUser(fmt.Sprint("new-", index)).UserId; isLost[id] {
+			violation = fmt.Errorf("user ID %d was assigned twice", id)
 		}
 	}
-	t.Fatal("no user ID was assigned twice")
+	testenv.ExpectBug(t, "N237", violation)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const failingNode = "west-metadata-1"
@@ -161,7 +162,7 @@ func TestReopenSkipsAnUnreadableLogOnlyIfThePeersServe(t *testing.T) {
 	}, 2*clustertest.Timeout, 100*time.Millisecond)
 }
 
-func TestDamagedDirectoryInodeKeepsTheReplicasFromStarting(t *testing.T) {
+func TestKnownBugDamagedDirectoryInodePreventsAStart(t *testing.T) {
 	t.Parallel()
 	var isDamaged atomic.Bool
 	var failedStartCount atomic.Int64
@@ -182,6 +183,15 @@ func TestDamagedDirectoryInodeKeepsTheReplicasFromStarting(t *testing.T) {
 	c.StopNode(failingNode)
 	isDamaged.Store(true)
 	c.StartNode(failingNode)
-	require.Eventually(t, func() bool { return failedStartCount.Load() >= 3 }, 2*clustertest.Timeout, 100*time.Millisecond)
-	require.Empty(t, inspectFailingNode(t, c.GetGateway(clustertest.East).Member).GetReplicas())
+	var bug error
+	require.Eventually(t, func() bool {
+		if len(inspectFailingNode(t, c.GetGateway(clustertest.East).Member).GetReplicas()) > 0 {
+			return true
+		}
+		if count := failedStartCount.Load(); count >= 3 {
+			bug = fmt.Errorf("%s has no replica after %d starts, although its peers are intact", failingNode, count)
+		}
+		return bug != nil
+	}, 2*clustertest.Timeout, 100*time.Millisecond)
+	testenv.ExpectBug(t, "N286", bug)
 }

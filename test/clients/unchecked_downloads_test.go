@@ -18,6 +18,7 @@ import (
 
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
@@ -55,7 +56,7 @@ func (s *session) interceptFirstRange(modify func(*http.Response)) string {
 	return server.URL
 }
 
-func TestS5cmdCatTruncatesAfterABrokenConnection(t *testing.T) {
+func TestKnownBugS5cmdCatTruncatesAfterABrokenConnection(t *testing.T) {
 	s := startS5cmdSession(t)
 	endpoint := s.interceptFirstRange(func(response *http.Response) {
 		defer response.Body.Close()
@@ -64,10 +65,10 @@ func TestS5cmdCatTruncatesAfterABrokenConnection(t *testing.T) {
 		response.Body = io.NopCloser(io.MultiReader(bytes.NewReader(start), iotest.ErrReader(io.ErrClosedPipe)))
 	})
 	output := s.runScript(east, `s5cmd --endpoint-url `+endpoint+` cat --concurrency 1 --part-size 5 s3://$BUCKET/key`)
-	require.True(t, len(output) < twoRangeSize, "s5cmd no longer has this fault; remove its warning from docs/clients.md")
+	testenv.ExpectBugIf(t, "N307", len(output) < twoRangeSize, "s5cmd cat exited with 0 after %d bytes", len(output))
 }
 
-func TestS5cmdMixesTwoVersions(t *testing.T) {
+func TestKnownBugS5cmdMixesTwoVersions(t *testing.T) {
 	s := startS5cmdSession(t)
 	endpoint := s.interceptFirstRange(func(response *http.Response) {
 		defer response.Body.Close()
@@ -77,16 +78,16 @@ func TestS5cmdMixesTwoVersions(t *testing.T) {
 		s.putRepeatedByte('b')
 	})
 	output := s.runScript(east, `s5cmd --endpoint-url `+endpoint+` cp --concurrency 1 --part-size 5 s3://$BUCKET/key file >&2; tr -s ab <file`)
-	require.True(t, output == "ab", "s5cmd no longer has this fault; remove its warning from docs/clients.md")
+	testenv.ExpectBugIf(t, "N312", output == "ab", "the download has bytes of two versions")
 }
 
-func TestS5cmdSyncIgnoresAFailedListing(t *testing.T) {
+func TestKnownBugS5cmdSyncIgnoresAFailedListing(t *testing.T) {
 	s := startS5cmdSession(t)
 	require.NoError(t, s.cluster.Kill(t.Context(), west, devcluster.Witness))
 	require.Eventually(t, func() bool { return s.newCommand(east, `s5cmd --retry-count 0 ls s3://$BUCKET/`).Run() != nil }, recoveryTimeout, time.Millisecond)
 	output, err := s.newCommand(east, `mkdir copy; s5cmd --retry-count 0 sync "s3://$BUCKET/*" copy/`).CombinedOutput()
 	require.Contains(t, string(output), "ServiceUnavailable")
-	require.True(t, err == nil, "s5cmd no longer has this fault; remove its warning from docs/clients.md")
+	testenv.ExpectBugIf(t, "N321", err == nil, "s5cmd sync exited with 0 after a failed listing")
 }
 
 func TestRcloneNoticesAnOverwriteDuringItsDownload(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const enableVersioning = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
@@ -242,7 +243,7 @@ func testRetriedCopyNamesItsSourceVersion(t *testing.T, f *fixture) {
 	}
 }
 
-func TestCopyOntoItselfGivesUpWhileTheKeyKeepsChanging(t *testing.T) {
+func TestKnownBugBusyKeyCannotBeCopiedOntoItself(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nodetest.New(t, nodetest.Options{ShardCount: 1, RoundTrip: 20 * time.Millisecond}))
 	f.putObject("key", []byte("first"))
@@ -257,13 +258,14 @@ func TestCopyOntoItselfGivesUpWhileTheKeyKeepsChanging(t *testing.T) {
 			}
 		})
 	}
-	for range 1000 {
+	var violation error
+	for attempt := 0; attempt < 1000 && violation == nil; attempt++ {
 		request := f.newSignedRequest("PUT", "/key", "", "X-Amz-Copy-Source", *f.bucket+"/key", "X-Amz-Metadata-Directive", "REPLACE")
-		if strings.Contains(f.sendRequest(request).body, "attempts to copy it onto itself") {
-			return
+		if body := f.sendRequest(request).body; strings.Contains(body, "attempts to copy it onto itself") {
+			violation = fmt.Errorf("the copy failed without a fault: %s", body)
 		}
 	}
-	t.Fatal("no copy has used up its attempts")
+	testenv.ExpectBug(t, "N262", violation)
 }
 
 // A 412 would make the client of a compare-and-swap apply its change a second time.
@@ -457,14 +459,18 @@ func testSkewedClocksWithoutAnID(t *testing.T, f *fixture) {
 	f.requireObject("key", []byte("ahead"))
 }
 
-func TestResendWithoutAnInvocationIDAppliesAgain(t *testing.T) {
+func TestKnownBugResendWithoutAnInvocationIDAppliesAgain(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, nodetest.New(t, nodetest.Options{ShardCount: 1}))
 	// The reply to this request is lost.
 	require.Equal(t, 200, f.sendRequest(f.newRequestSignedAt(time.Now().Add(-time.Minute), "PUT", "/key", "first")).status)
 	f.putObject("key", []byte("later"))
 	f.sendRequest(f.newSignedRequest("PUT", "/key", "first"))
-	require.Equal(t, "first", f.requireStatus(200, "GET", "/key", "").body)
+	var violation error
+	if content := f.requireStatus(200, "GET", "/key", "").body; content != "later" {
+		violation = fmt.Errorf("the resend replaced a confirmed write with %q", content)
+	}
+	testenv.ExpectBug(t, "K1", violation)
 }
 
 func testResendUnderAFullQuota(t *testing.T, f *fixture) {

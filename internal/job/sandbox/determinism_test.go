@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // These tests show that an output depends neither on the input's size nor on earlier tasks.
@@ -163,7 +165,7 @@ func TestAnotherTaskKeepsTheCtimeOfAFile(t *testing.T) {
 	require.Equal(t, supportsMetacopy, err == nil, "Linux %v: %v", release, err)
 }
 
-func TestWithoutMetacopyAnotherTaskChangesTheCtimeOfAFile(t *testing.T) {
+func TestKnownBugAnotherTaskChangesTheCtimeOfAFile(t *testing.T) {
 	t.Parallel()
-	require.Error(t, findCtimeChange(newFixture(t, Config{disableMetacopy: true})))
+	testenv.ExpectBug(t, "N188", findCtimeChange(newFixture(t, Config{disableMetacopy: true})))
 }

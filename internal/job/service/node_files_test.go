@@ -1,6 +1,7 @@
 package service_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -222,7 +223,7 @@ func TestReduceFilesRefusesALongBaseName(t *testing.T) {
 	require.Contains(t, results[1].Error.Message, "255 bytes")
 }
 
-func TestDirectoryOfInitCanBeMovedButNotRenamed(t *testing.T) {
+func TestKnownBugDirectoryOfInitCannotBeRenamed(t *testing.T) {
 	t.Parallel()
 	if _, err := exec.LookPath("perl"); err != nil {
 		testenv.SkipUnlessRequired(t, "perl is not installed")
@@ -233,5 +234,9 @@ func TestDirectoryOfInitCanBeMovedButNotRenamed(t *testing.T) {
 	spec.Init = "mkdir a b; echo 1 >b/file"
 	output, hasMoved := strings.CutSuffix(f.runJob(spec), "1\n")
 	require.True(t, hasMoved)
-	require.Equal(t, "Invalid cross-device link", output)
+	var violation error
+	if output != "" {
+		violation = fmt.Errorf("rename(2) failed: %s", output)
+	}
+	testenv.ExpectBug(t, "N120", violation)
 }

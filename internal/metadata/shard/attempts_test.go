@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const (
@@ -277,16 +279,18 @@ func TestRetryOfADeletionFindsItsFence(t *testing.T) {
 	require.EqualValues(t, 2, f.getCurrentSequence())
 }
 
-func TestRetryAfterTheFenceHasExpiredAppliesAgain(t *testing.T) {
+func TestKnownBugRetryAfterTheFenceHasExpiredAppliesAgain(t *testing.T) {
 	f := newAttemptFixture(t)
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(newAttempt(1)))
 	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(nil))
 	retry := newAttempt(2)
 	retry.SignedUnixS += int64(2 * FenceLifetime / time.Second)
 	f.setClock(2*FenceLifetime, retry.SignedUnixS)
-	confirmedSequence := f.getCurrentSequence()
-	require.Equal(t, metadatapb.Code_CODE_OK, f.sendPut(retry))
-	require.NotEqual(t, confirmedSequence, f.getCurrentSequence())
+	var violation error
+	if f.sendPut(retry); f.getCurrentSequence() != 2 {
+		violation = errors.New("the retry replaced a confirmed write")
+	}
+	testenv.ExpectBug(t, "K2", violation)
 }
 
 func TestRestoreFromAnOldReplicaFinalizesAStagedWrite(t *testing.T) {
