@@ -116,7 +116,7 @@ func (c *Client) CreateBackup(ctx context.Context, directory string, options Bac
 	if err != nil {
 		releaseCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), releaseTimeout)
 		defer cancel()
-		_ = c.ReleaseBackup(releaseCtx, backup.ID)                // Otherwise a later backup replaces it.
+		_ = c.ReleaseBackup(releaseCtx, backup.ID)                // Otherwise it expires.
 		_ = os.Remove(filepath.Join(directory, manifestFileName)) // The command can then be repeated.
 		for _, group := range backup.Groups {
 			_ = os.Remove(getGroupPath(directory, group.Group))

@@ -2,8 +2,10 @@ package api
 
 import (
 	"strconv"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -27,14 +29,15 @@ func (h *handler) listBackupRoutes() []route {
 
 func (h *handler) beginBackup(c *call) (*api.Backup, error) {
 	const parameter = "max_retained_bytes"
+	ctx := new(invocation.Attempt).Begin(c.Request, time.Now(), c.user.Name, c.URL.Path)
 	if c.URL.Query().Get(parameter) == "" {
-		return h.recovery.BeginBackup(c.Context(), nil)
+		return h.recovery.BeginBackup(ctx, nil)
 	}
 	limit, err := c.parseOffset(parameter)
 	if err != nil {
 		return nil, err
 	}
-	return h.recovery.BeginBackup(c.Context(), &limit)
+	return h.recovery.BeginBackup(ctx, &limit)
 }
 
 func (h *handler) finishBackup(c *call) error {

@@ -4,14 +4,15 @@ import (
 	"context"
 	"errors"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -29,15 +30,15 @@ const (
 )
 
 // BeginBackup starts the retention, and then takes a snapshot of every group. A nil maxRetainedBytes selects the
-// default.
+// default. If ctx has an invocation.Attempt, the backups of the earlier attempts are released.
 func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*api.Backup, error) {
+	id := generateBackupID(invocation.GetAttempt(ctx))
+	ctx = invocation.WithoutAttempt(ctx)
 	states, err := readStates(ctx, s.objects.Metadata)
 	if err != nil {
 		return nil, err
 	}
-	retention := &metadatapb.Backup{
-		Id: rand.Uint64() | 1, UnixMs: time.Now().UnixMilli(), LimitBytes: s.computeDefaultLimit(),
-	}
+	retention := &metadatapb.Backup{Id: id, UnixMs: time.Now().UnixMilli(), LimitBytes: s.computeDefaultLimit()}
 	if maxRetainedBytes != nil {
 		retention.LimitBytes = *maxRetainedBytes
 	}
@@ -48,7 +49,7 @@ func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*ap
 	}
 	backup, err := s.takeRetainedSnapshots(ctx, retention)
 	if err != nil {
-		_ = s.releaseBackup(context.WithoutCancel(ctx), retention.Id) // Otherwise a later backup replaces it.
+		_ = releaseBackup(context.WithoutCancel(ctx), s.objects.Metadata, id) // Otherwise it expires.
 	}
 	return backup, explainEndedRetention(err)
 }
@@ -76,6 +77,9 @@ func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadata
 	records := s.objects.Metadata
 	begin := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_BeginBackup{BeginBackup: retention}}
 	if err := changeAllShards(ctx, records, begin); err != nil {
+		return nil, err
+	}
+	if err := releaseEarlierAttempts(ctx, records, retention.Id); err != nil {
 		return nil, err
 	}
 	if err := s.waitForPublications(ctx); err != nil {
@@ -154,8 +158,17 @@ func (s *Service) FinishBackup(ctx context.Context, backupID string) error {
 			return explainEndedRetention(metadata.ErrNoSuchBackup)
 		}
 	}
+	return explainEndedRetention(finishBackup(ctx, s.objects.Metadata, id))
+}
+
+func finishBackup(ctx context.Context, records *metadata.Client, id uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	defer cancel()
 	finish := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_FinishBackup{FinishBackup: id}}
-	return explainEndedRetention(changeAllShards(ctx, s.objects.Metadata, finish))
+	if err := records.ChangeRecovery(ctx, decidingShard, finish); err != nil {
+		return err
+	}
+	return changeAllShards(ctx, records, finish)
 }
 
 // ReleaseBackup lets the shards delete the bytes that only this backup lists. It succeeds for an unknown backup.
@@ -164,30 +177,10 @@ func (s *Service) ReleaseBackup(ctx context.Context, backupID string) error {
 	if err != nil {
 		return err
 	}
-	return s.releaseBackup(ctx, id)
+	return releaseBackup(ctx, s.objects.Metadata, id)
 }
 
-func (s *Service) releaseBackup(ctx context.Context, id uint64) error {
+func releaseBackup(ctx context.Context, records *metadata.Client, id uint64) error {
 	release := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_ReleaseBackup{ReleaseBackup: id}}
-	return changeAllShards(ctx, s.objects.Metadata, release)
-}
-
-// enforceLimits ends, in every shard, the retention of each backup that has exceeded its limit.
-func enforceLimits(ctx context.Context, records *metadata.Client) (endedIDs []string, err error) {
-	states, err := readStates(ctx, records)
-	if err != nil {
-		return nil, err
-	}
-	for _, total := range sumBackups(states) {
-		isExceeded := total.HasExceededLimit || total.RetainedBytes > total.LimitBytes
-		if !isExceeded || total.retainingShardCount == 0 {
-			continue
-		}
-		end := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_EndBackupAtLimit{EndBackupAtLimit: total.Id}}
-		if err := changeAllShards(ctx, records, end); err != nil {
-			return endedIDs, err
-		}
-		endedIDs = append(endedIDs, formatBackupID(total.Id))
-	}
-	return endedIDs, nil
+	return changeAllShards(ctx, records, release)
 }

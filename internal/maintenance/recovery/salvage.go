@@ -5,6 +5,7 @@ package recovery
 import (
 	"context"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -61,6 +62,9 @@ func (s *Service) SalvagePage(ctx context.Context, userID uint64, request *api.S
 		&after.Sequence); err != nil && request.Cursor != "" {
 		return nil, rpc.Errorf(rpc.Invalid, "cursor is %q, expected the field next of a report", request.Cursor)
 	}
+	if err := s.waitForStagedFileRemoval(ctx); err != nil {
+		return nil, err
+	}
 	page, err := maintenance.ListKeptMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(request.Node), after)
 	if err != nil {
 		return nil, err
@@ -98,6 +102,20 @@ func (s *Service) SalvagePage(ctx context.Context, userID uint64, request *api.S
 	err = salvages.Wait()
 	report.CreatedCount, report.DamagedCount = createdCount.Load(), report.DamagedCount+damagedCount.Load()
 	return report, err
+}
+
+// waitForStagedFileRemoval returns once the restored shards have dropped the records of their staged files. Until then
+// the copies of a file that was published after the backup count as referenced.
+func (s *Service) waitForStagedFileRemoval(ctx context.Context) error {
+	for ; ; wait.Pause(ctx, decisionPollInterval) {
+		if states, err := readStates(ctx, s.objects.Metadata); err != nil || !slices.ContainsFunc(states, hasObsoleteIntermediates) {
+			return err
+		}
+	}
+}
+
+func hasObsoleteIntermediates(state *metadatapb.RecoveryState) bool {
+	return state.ObsoleteIntermediateIndex != 0
 }
 
 // findContent returns the current version of key if it has the size and checksum of content, and otherwise nil.

@@ -18,7 +18,8 @@ const statusTimeout = 2 * time.Second
 // backupTotal is the sum of one backup's rows in the shards.
 type backupTotal struct {
 	*metadatapb.Backup
-	retainingShardCount int
+	// The shards in which the backup has not exceeded its limit, has its index, and is finished.
+	retainingShardCount, indexedShardCount, finishedShardCount int
 }
 
 // sumBackups returns the backups of any shard, the earliest first.
@@ -33,7 +34,13 @@ func sumBackups(states []*metadatapb.RecoveryState) []*backupTotal {
 			total := totals[part.Id]
 			total.RetainedCount += part.RetainedCount
 			total.RetainedBytes += part.RetainedBytes
-			total.IsFinished = total.IsFinished || part.IsFinished
+			if part.Index != 0 {
+				total.indexedShardCount++
+			}
+			if part.IsFinished {
+				total.IsFinished = true
+				total.finishedShardCount++
+			}
 			if part.HasExceededLimit {
 				total.HasExceededLimit = true
 			} else {
@@ -75,7 +82,7 @@ func (s *Service) readStatus(ctx context.Context) (*api.RecoveryStatus, error) {
 		})
 	}
 	for _, state := range states {
-		status.Checking = status.Checking || state.Check != nil && !state.Check.IsScanned
+		status.Checking = status.Checking || state.Check != nil && !state.Check.IsScanned || hasObsoleteIntermediates(state)
 		status.UnreadableCount += state.Check.GetUnreadableCount()
 		status.UnderreplicatedCount += state.Check.GetUnderreplicatedCount()
 	}

@@ -47,7 +47,7 @@ func StartWorker(objects *object.Service, isShardLeader func(shardID uint32) boo
 			}
 		})
 	}
-	runAsLeader(0, w.enforceLimits)
+	runAsLeader(decidingShard, (&retentionMonitor{records: objects.Metadata, logger: logger}).checkBackups)
 	for shardID := range objects.Metadata.GetShardCount() {
 		runAsLeader(shardID, (&shardChecker{Worker: w, shardID: shardID}).checkIfDue)
 	}
@@ -58,13 +58,4 @@ func StartWorker(objects *object.Service, isShardLeader func(shardID uint32) boo
 func (w *Worker) Close() {
 	w.cancel()
 	w.goroutines.Wait()
-}
-
-// enforceLimits asks all shards, because shard 0 lacks a backup whose start or release has failed halfway.
-func (w *Worker) enforceLimits(ctx context.Context, _ *metadatapb.RecoveryState) error {
-	endedIDs, err := enforceLimits(ctx, w.objects.Metadata)
-	for _, id := range endedIDs {
-		w.logger.Warn("a backup has exceeded its limit of retained bytes, and is no longer complete", "backup", id)
-	}
-	return err
 }

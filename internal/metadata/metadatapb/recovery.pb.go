@@ -38,7 +38,9 @@ type RecoveryState struct {
 	// Set in answers only: the staged writes that a restore has left undecided.
 	RestoredWrites []*RestoredWrite `protobuf:"bytes,5,rep,name=restored_writes,json=restoredWrites,proto3" json:"restored_writes,omitempty"`
 	// The IDs of the rollbacks that have begun and not ended. While there is one, the shard adds no lock.
-	LockFences    []uint64 `protobuf:"fixed64,6,rep,packed,name=lock_fences,json=lockFences,proto3" json:"lock_fences,omitempty"`
+	LockFences []uint64 `protobuf:"fixed64,6,rep,packed,name=lock_fences,json=lockFences,proto3" json:"lock_fences,omitempty"`
+	// The index at which this shard was last restored. The entries that followed it before the restore are lost.
+	RestoredIndex uint64 `protobuf:"varint,7,opt,name=restored_index,json=restoredIndex,proto3" json:"restored_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -113,6 +115,13 @@ func (x *RecoveryState) GetLockFences() []uint64 {
 		return x.LockFences
 	}
 	return nil
+}
+
+func (x *RecoveryState) GetRestoredIndex() uint64 {
+	if x != nil {
+		return x.RestoredIndex
+	}
+	return 0
 }
 
 type RestoredWrite struct {
@@ -192,7 +201,7 @@ type Backup struct {
 	IsFinished bool `protobuf:"varint,7,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	// The retention has ended at limit_bytes.
 	HasExceededLimit bool `protobuf:"varint,8,opt,name=has_exceeded_limit,json=hasExceededLimit,proto3" json:"has_exceeded_limit,omitempty"`
-	// The blobs that have been retained since the backup began.
+	// The retained blobs that the snapshot may list.
 	RetainedCount int64 `protobuf:"varint,9,opt,name=retained_count,json=retainedCount,proto3" json:"retained_count,omitempty"`
 	RetainedBytes int64 `protobuf:"varint,10,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
 	// Until the backup is finished: the staged writes up to index that have been aborted.
@@ -413,6 +422,7 @@ type RecoveryChange struct {
 	//	*RecoveryChange_AbortRestoredWrite
 	//	*RecoveryChange_AddLockFence
 	//	*RecoveryChange_RemoveLockFence
+	//	*RecoveryChange_ReleaseUnfinishedBackup
 	Operation     isRecoveryChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -545,6 +555,15 @@ func (x *RecoveryChange) GetRemoveLockFence() uint64 {
 	return 0
 }
 
+func (x *RecoveryChange) GetReleaseUnfinishedBackup() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*RecoveryChange_ReleaseUnfinishedBackup); ok {
+			return x.ReleaseUnfinishedBackup
+		}
+	}
+	return 0
+}
+
 type isRecoveryChange_Operation interface {
 	isRecoveryChange_Operation()
 }
@@ -594,6 +613,11 @@ type RecoveryChange_RemoveLockFence struct {
 	RemoveLockFence uint64 `protobuf:"fixed64,10,opt,name=remove_lock_fence,json=removeLockFence,proto3,oneof"`
 }
 
+type RecoveryChange_ReleaseUnfinishedBackup struct {
+	// Since format version 5: release_backup, unless the backup is finished.
+	ReleaseUnfinishedBackup uint64 `protobuf:"fixed64,11,opt,name=release_unfinished_backup,json=releaseUnfinishedBackup,proto3,oneof"`
+}
+
 func (*RecoveryChange_BeginBackup) isRecoveryChange_Operation() {}
 
 func (*RecoveryChange_SetBackupIndex) isRecoveryChange_Operation() {}
@@ -614,11 +638,13 @@ func (*RecoveryChange_AddLockFence) isRecoveryChange_Operation() {}
 
 func (*RecoveryChange_RemoveLockFence) isRecoveryChange_Operation() {}
 
+func (*RecoveryChange_ReleaseUnfinishedBackup) isRecoveryChange_Operation() {}
+
 var File_internal_metadata_metadatapb_recovery_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/metadatapb/recovery.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\"\xc6\x02\n" +
+	"+internal/metadata/metadatapb/recovery.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\"\xed\x02\n" +
 	"\rRecoveryState\x121\n" +
 	"\abackups\x18\x01 \x03(\v2\x17.mobula.metadata.BackupR\abackups\x12>\n" +
 	"\x1bobsolete_intermediate_index\x18\x02 \x01(\x04R\x19obsoleteIntermediateIndex\x123\n" +
@@ -626,7 +652,8 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\rrestore_count\x18\x04 \x01(\x04R\frestoreCount\x12G\n" +
 	"\x0frestored_writes\x18\x05 \x03(\v2\x1e.mobula.metadata.RestoredWriteR\x0erestoredWrites\x12\x1f\n" +
 	"\vlock_fences\x18\x06 \x03(\x06R\n" +
-	"lockFences\"e\n" +
+	"lockFences\x12%\n" +
+	"\x0erestored_index\x18\a \x01(\x04R\rrestoredIndex\"e\n" +
 	"\rRestoredWrite\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
@@ -653,7 +680,7 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\n" +
 	"is_scanned\x18\x02 \x01(\bR\tisScanned\x12)\n" +
 	"\x10unreadable_count\x18\x03 \x01(\x03R\x0funreadableCount\x123\n" +
-	"\x15underreplicated_count\x18\x04 \x01(\x03R\x14underreplicatedCount\"\x9f\x04\n" +
+	"\x15underreplicated_count\x18\x04 \x01(\x03R\x14underreplicatedCount\"\xdd\x04\n" +
 	"\x0eRecoveryChange\x12<\n" +
 	"\fbegin_backup\x18\x01 \x01(\v2\x17.mobula.metadata.BackupH\x00R\vbeginBackup\x12C\n" +
 	"\x10set_backup_index\x18\x02 \x01(\v2\x17.mobula.metadata.BackupH\x00R\x0esetBackupIndex\x12%\n" +
@@ -665,7 +692,8 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\x14abort_restored_write\x18\b \x01(\v2\x11.mobula.blob.BlobH\x00R\x12abortRestoredWrite\x12&\n" +
 	"\x0eadd_lock_fence\x18\t \x01(\x06H\x00R\faddLockFence\x12,\n" +
 	"\x11remove_lock_fence\x18\n" +
-	" \x01(\x06H\x00R\x0fremoveLockFenceB\v\n" +
+	" \x01(\x06H\x00R\x0fremoveLockFence\x12<\n" +
+	"\x19release_unfinished_backup\x18\v \x01(\x06H\x00R\x17releaseUnfinishedBackupB\v\n" +
 	"\toperationB=Z;github.com/mobula-store/mobula/internal/metadata/metadatapbb\x06proto3"
 
 var (
@@ -724,6 +752,7 @@ func file_internal_metadata_metadatapb_recovery_proto_init() {
 		(*RecoveryChange_AbortRestoredWrite)(nil),
 		(*RecoveryChange_AddLockFence)(nil),
 		(*RecoveryChange_RemoveLockFence)(nil),
+		(*RecoveryChange_ReleaseUnfinishedBackup)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -52,6 +52,11 @@ func (m *RecoveryState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RestoredIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoredIndex))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.LockFences) > 0 {
 		for iNdEx := len(m.LockFences) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -610,6 +615,19 @@ func (m *RecoveryChange_RemoveLockFence) MarshalToSizedBufferVT(dAtA []byte) (in
 	dAtA[i] = 0x51
 	return len(dAtA) - i, nil
 }
+func (m *RecoveryChange_ReleaseUnfinishedBackup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RecoveryChange_ReleaseUnfinishedBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= 8
+	binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReleaseUnfinishedBackup))
+	i--
+	dAtA[i] = 0x59
+	return len(dAtA) - i, nil
+}
 func (m *RecoveryState) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -640,6 +658,9 @@ func (m *RecoveryState) SizeVT() (n int) {
 	}
 	if len(m.LockFences) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.LockFences)*8)) + len(m.LockFences)*8
+	}
+	if m.RestoredIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoredIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -890,6 +911,15 @@ func (m *RecoveryChange_RemoveLockFence) SizeVT() (n int) {
 	n += 9
 	return n
 }
+func (m *RecoveryChange_ReleaseUnfinishedBackup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 9
+	return n
+}
 func (m *RecoveryState) UnmarshalVT(dAtA []byte) error {
 	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
 }
@@ -1120,6 +1150,25 @@ func (m *RecoveryState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockFences", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredIndex", wireType)
+			}
+			m.RestoredIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -2071,6 +2120,17 @@ func (m *RecoveryChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Operation = &RecoveryChange_RemoveLockFence{RemoveLockFence: v}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseUnfinishedBackup", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Operation = &RecoveryChange_ReleaseUnfinishedBackup{ReleaseUnfinishedBackup: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2323,6 +2383,25 @@ func (m *RecoveryState) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockFences", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoredIndex", wireType)
+			}
+			m.RestoredIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoredIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -3278,6 +3357,17 @@ func (m *RecoveryChange) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.Operation = &RecoveryChange_RemoveLockFence{RemoveLockFence: v}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseUnfinishedBackup", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Operation = &RecoveryChange_ReleaseUnfinishedBackup{ReleaseUnfinishedBackup: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -4,25 +4,28 @@ package shard
 // tableBackupBlob, where repair treats it like any other. A blob that was written after every snapshot costs a
 // comparison for each backup, and no row.
 //
-// The retention begins before the snapshot is taken, and then learns its index. A row's key has the number of the
-// latest backup, so the rows that no backup can list are those below the number of the earliest one.
+// The retention begins before the snapshot is taken, and then learns its index. A row's key starts with the range of
+// the numbers of the backups that may list it, so the cleanup passes over all rows of a range that still has a backup.
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
 	"slices"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const (
 	// MaxBackupCount bounds the backups of a shard. A further one ends the earliest that is not finished.
 	MaxBackupCount = 8
-	// A finished backup also replaces an unfinished one that began maxBackupDuration before it. That one then fails to
+	// A finished backup also replaces an unfinished one that began MaxBackupDuration before it. That one then fails to
 	// finish.
-	maxBackupDuration = 6 * time.Hour
+	MaxBackupDuration = 6 * time.Hour
 	// maxAbortedWriteCount bounds Backup.AbortedWrites. A backup with more is released, so that it fails to finish.
 	maxAbortedWriteCount = maxPendingCount
 )
@@ -32,6 +35,32 @@ var (
 	// backupCursorPrefix sorts after every table.
 	backupCursorPrefix = []byte{0xff}
 )
+
+// numberRange holds the numbers of the backups that may list a row of tableBackupBlob. first is zero if no earlier
+// backup was retained, and before format version 5.
+type numberRange struct{ first, last uint64 }
+
+// makeKeyPrefix puts first behind a writer of zero, which no blob has. So the rows of each range are adjacent.
+func (r numberRange) makeKeyPrefix() []byte {
+	if r.first == 0 {
+		return makeKey(tableBackupBlob, r.last, "")
+	}
+	return binary.BigEndian.AppendUint64(makeSequenceKey(tableBackupBlob, r.last, 0), r.first)
+}
+
+func makeBackupBlobKey(numbers numberRange, blobID *blobpb.WriteID) []byte {
+	key := binary.BigEndian.AppendUint64(numbers.makeKeyPrefix(), blobID.GetWriter())
+	return binary.BigEndian.AppendUint64(key, blobID.GetSequence())
+}
+
+func parseBackupBlobKey(key []byte) numberRange {
+	const blobIDSize = 16
+	numbers := numberRange{last: parseNumber(key)}
+	if prefix := key[:len(key)-blobIDSize]; len(prefix) > numberKeySize {
+		numbers.first = binary.BigEndian.Uint64(prefix[len(prefix)-8:])
+	}
+	return numbers
+}
 
 func (m *Machine) getRecovery(forUpdate bool) *metadatapb.RecoveryState {
 	return getCachedRow[metadatapb.RecoveryState](m, recoveryKey, forUpdate)
@@ -61,10 +90,14 @@ func (m *Machine) changeRecovery(change *metadatapb.RecoveryChange) *metadatapb.
 		backup.IsFinished, backup.AbortedWrites = true, nil
 		m.releaseBackups(func(other *metadatapb.Backup) bool {
 			return other.Rank < backup.Rank &&
-				(other.IsFinished || backup.UnixMs-other.UnixMs > maxBackupDuration.Milliseconds())
+				(other.IsFinished || backup.UnixMs-other.UnixMs > MaxBackupDuration.Milliseconds())
 		})
 	case *metadatapb.RecoveryChange_ReleaseBackup:
 		m.releaseBackups(func(backup *metadatapb.Backup) bool { return backup.Id == operation.ReleaseBackup })
+	case *metadatapb.RecoveryChange_ReleaseUnfinishedBackup:
+		m.releaseBackups(func(backup *metadatapb.Backup) bool {
+			return backup.Id == operation.ReleaseUnfinishedBackup && !backup.IsFinished
+		})
 	case *metadatapb.RecoveryChange_EndBackupAtLimit:
 		if backup := state.FindBackup(operation.EndBackupAtLimit); backup != nil {
 			backup.HasExceededLimit, backup.RetainedCount, backup.RetainedBytes = true, 0, 0
@@ -127,22 +160,33 @@ func (m *Machine) isListed(writeIndex uint64) bool {
 // A restore drops the intermediate outputs, so no backup retains those.
 func (m *Machine) unlinkBlob(record *metadatapb.BlobRecord, writeIndex uint64) {
 	copies, backups := record.Blob.GetCopies(), m.getRecovery(false).Backups
+	if writeIndex <= m.getRecovery(false).RestoredIndex && m.HasVersion(format.Version5) &&
+		cluster.IsStagedFile(record.BucketId, record.Key) {
+		// A lost entry may have published the file. Its nodes keep the copies, for salvage.
+		m.forgetCopies(copies)
+		return
+	}
 	if !m.isListed(writeIndex) || len(copies) == 0 || cluster.IsIntermediateBucket(record.BucketId) {
 		m.unlinkCopies(copies)
 		return
 	}
-	key := makeBackupBlobKey(backups[len(backups)-1].Number, record.Blob.Id)
+	numbers, isCharged := numberRange{last: backups[len(backups)-1].Number}, false
+	for _, backup := range m.getRecovery(true).Backups {
+		switch {
+		case backup.HasExceededLimit:
+		case mayList(backup, writeIndex) || !m.HasVersion(format.Version5):
+			backup.RetainedCount, backup.RetainedBytes = backup.RetainedCount+1, backup.RetainedBytes+record.Blob.Size
+			isCharged = true
+		case !isCharged:
+			numbers.first = backup.Number + 1
+		}
+	}
+	key := makeBackupBlobKey(numbers, record.Blob.Id)
 	m.putRow(key, &metadatapb.BlobRecord{
 		Kind: metadatapb.OwnerKind_OWNER_KIND_BACKUP, BucketId: record.BucketId, Key: record.Key, Blob: record.Blob,
 		VersionId: record.VersionId, UploadId: record.UploadId, PartNumber: record.PartNumber,
 	})
 	m.linkCopies(copies, key)
-	// The row stays as long as any of these.
-	for _, backup := range m.getRecovery(true).Backups {
-		if !backup.HasExceededLimit {
-			backup.RetainedCount, backup.RetainedBytes = backup.RetainedCount+1, backup.RetainedBytes+record.Blob.Size
-		}
-	}
 }
 
 // recordAbortedWrite tells the backups whose snapshot may have write as undecided. A restore cannot find that out.
@@ -168,6 +212,27 @@ func getRetainedRange(state *metadatapb.RecoveryState) (lower, upper []byte) {
 		}
 	}
 	return upper, upper
+}
+
+// findUnlistedBlobs returns up to maxUnlinksPerStep rows of tableBackupBlob, from cursor on, that no backup may list.
+func (r *rowReader) findUnlistedBlobs(state *metadatapb.RecoveryState, cursor []byte) (rowKeys [][]byte) {
+	upper := []byte{tableBackupBlob + 1}
+	for cursor != nil && bytes.Compare(cursor, upper) < 0 {
+		lower := cursor
+		cursor = nil
+		r.scanRange(lower, upper, func(key, _ []byte) bool {
+			numbers := parseBackupBlobKey(key)
+			if slices.ContainsFunc(state.GetBackups(), func(backup *metadatapb.Backup) bool {
+				return !backup.HasExceededLimit && numbers.first <= backup.Number && backup.Number <= numbers.last
+			}) {
+				cursor = computePrefixEnd(numbers.makeKeyPrefix())
+				return false
+			}
+			rowKeys = append(rowKeys, bytes.Clone(key))
+			return len(rowKeys) < maxUnlinksPerStep
+		})
+	}
+	return rowKeys
 }
 
 // removeBackupBlob is idempotent. A row stays obsolete, because every later backup has a higher number.

@@ -2,6 +2,9 @@ package shard
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -222,4 +225,76 @@ func BenchmarkOverwriteWithBackup(b *testing.B) {
 			putObjects()
 		})
 	}
+}
+
+func (f *backupFixture) listRetainedCounts() (counts []int64) {
+	for _, backup := range f.scanTable(metadatapb.Table_TABLE_RECOVERY)[0].Recovery.Backups {
+		counts = append(counts, backup.RetainedCount)
+	}
+	return counts
+}
+
+// The model has the set of blobs that each retained backup lists.
+func TestBackupsRetainAndCountExactlyWhatTheyList(t *testing.T) {
+	for seed := range uint64(20) {
+		f, random := newBackupFixture(t), rand.New(rand.NewPCG(seed, 0))
+		current, listed := map[string]uint64{}, map[uint64][]uint64{}
+		for range 80 {
+			key, ids := fmt.Sprint(random.IntN(4)), slices.Sorted(maps.Keys(listed))
+			switch choice := random.IntN(10); {
+			case choice < 4:
+				f.putObject(key)
+				current[key] = f.index
+			case choice < 6:
+				f.deleteObject(key, "")
+				delete(current, key)
+			case choice < 8 && len(ids) < MaxBackupCount:
+				listed[f.index+1] = slices.Collect(maps.Values(current))
+				f.beginBackup(f.index + 1)
+			case len(ids) > 0:
+				id := ids[random.IntN(len(ids))]
+				release := &metadatapb.RecoveryChange_ReleaseUnfinishedBackup{ReleaseUnfinishedBackup: id}
+				f.changeRecovery(&metadatapb.RecoveryChange{Operation: release})
+				delete(listed, id)
+			}
+			expected := slices.Collect(maps.Values(current))
+			isCurrent := func(sequence uint64) bool { return slices.Contains(expected[:len(current)], sequence) }
+			var expectedCounts []int64
+			for _, id := range slices.Sorted(maps.Keys(listed)) {
+				retained := slices.DeleteFunc(slices.Clone(listed[id]), isCurrent)
+				expected, expectedCounts = append(expected, retained...), append(expectedCounts, int64(len(retained)))
+			}
+			require.Equal(t, expectedCounts, f.listRetainedCounts(), "seed %d", seed)
+			linked := f.listLinkedBlobs()
+			require.Subset(t, linked, expected, "seed %d", seed)
+			require.Subset(t, expected, linked, "seed %d", seed)
+		}
+	}
+}
+
+func TestExpiryReleasesNoFinishedBackup(t *testing.T) {
+	f := newBackupFixture(t)
+	f.beginBackup(1)
+	f.finishBackup(1)
+	release := &metadatapb.RecoveryChange_ReleaseUnfinishedBackup{ReleaseUnfinishedBackup: 1}
+	f.changeRecovery(&metadatapb.RecoveryChange{Operation: release})
+	require.Len(t, f.listRetainedCounts(), 1)
+}
+
+// A lost entry may have published the file under its final key, with the same copies.
+func TestRestoreQueuesNoCopyOfAStagedFile(t *testing.T) {
+	f := newBackupFixture(t)
+	f.bucket.Id = cluster.GetIntermediateBucketID(7)
+	f.putObject("job/0/files/byCleanup")
+	f.putObject("job/0/files/byScheduler")
+	f.putObject("job/0/output")
+	f.index++
+	f.applyCommand(f.index, &metadatapb.Command{Version: FormatVersion, Restored: true})
+	f.deleteObject("job/0/files/byScheduler", "")
+	require.Empty(t, f.listLinkedBlobs())
+	require.Len(t, f.listGarbage(), 2)
+
+	f.putObject("later/0/files/id")
+	f.deleteObject("later/0/files/id", "")
+	require.Len(t, f.listGarbage(), 4)
 }

@@ -35,9 +35,8 @@ func (r *rowReader) findObsoleteRows(cursor []byte) (rowKeys [][]byte, next []by
 		return rowKeys, cursor
 	}
 	state := getRow[metadatapb.RecoveryState](r, recoveryKey)
-	firstRetainedKey, _ := getRetainedRange(state)
-	if rowKeys, next = r.selectRows(cursor, firstRetainedKey, func(_, _ []byte) bool { return true }); len(rowKeys) > 0 {
-		return rowKeys, selectLaterKey(rowKeys[len(rowKeys)-1], next)
+	if rowKeys = r.findUnlistedBlobs(state, cursor); len(rowKeys) > 0 {
+		return rowKeys, rowKeys[len(rowKeys)-1]
 	}
 	rowKeys, next = r.findUnpinnedVersions(selectLaterKey([]byte{tableSuperseded}, cursor))
 	if next != nil || state.GetObsoleteIntermediateIndex() == 0 {

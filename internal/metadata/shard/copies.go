@@ -29,10 +29,15 @@ func (m *Machine) linkCopies(copies []*blobpb.Copy, ownerKey []byte) {
 }
 
 func (m *Machine) unlinkCopies(copies []*blobpb.Copy) {
+	m.forgetCopies(copies)
+	m.queueGarbage(copies)
+}
+
+// forgetCopies makes orphans of copies.
+func (m *Machine) forgetCopies(copies []*blobpb.Copy) {
 	for _, blobCopy := range copies {
 		m.deleteRow(makeCopyKey(tableCopy, blobCopy))
 	}
-	m.queueGarbage(copies)
 }
 
 // decodeOwner decodes a row that owns a blob. The record's Blob is part of the returned row.

@@ -78,10 +78,6 @@ func makeRetainedKey(blobID *blobpb.WriteID) []byte {
 	return makeSequenceKey(tableRetained, blobID.GetWriter(), blobID.GetSequence())
 }
 
-func makeBackupBlobKey(backupNumber uint64, blobID *blobpb.WriteID) []byte {
-	return binary.BigEndian.AppendUint64(makeSequenceKey(tableBackupBlob, backupNumber, blobID.GetWriter()), blobID.GetSequence())
-}
-
 // makePinRowKey returns the key of a pin's row for one object key. After its first numberKeySize
 // bytes it equals the object's key after the table byte, so the tables can be merged.
 func makePinRowKey(table byte, pinNumber, bucketID uint64, key string) []byte {

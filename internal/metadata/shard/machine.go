@@ -8,6 +8,7 @@
 //     mutation are unreferenced, and no duplicate or late command can queue a referenced copy.
 //     A batch of results links other writers' copies, and decides their open sequences as it does.
 //   - Each linked copy is in the copy index or, from the entry that unlinks it, in the garbage queue.
+//     Only those of a file that was staged at a restore become orphans.
 //   - No write takes effect under a granted hold until the hold ends.
 //   - A reserved key changes only by the link of its file, and no granted hold covers it.
 //   - The writes of a key execute in the order of their indexes, however late a staged one is decided.
@@ -37,6 +38,7 @@
 //	q bucket <key> <version ID>    the ordinal of a version in o or n; the empty ID names a current delete marker
 //	z writer sequence              RetainedVersion, by blob ID
 //	B backup writer sequence       BlobRecord: only backups list the blob
+//	B backup 0 first writer ...    the same, if the backups before number first do not
 //	H                              RecoveryState
 //	u bucket <key> <upload>        Upload
 //	i bucket <key> <upload>        empty: the upload is gone, and parts of it remain

@@ -62,6 +62,9 @@ func (m *Machine) restoreState(backup *metadatapb.Backup) {
 		m.resolveRestoredWrites(nil)
 		return
 	}
+	if m.HasVersion(format.Version5) {
+		m.getRecovery(true).RestoredIndex = m.index
+	}
 	m.dropWaitingMutations()
 	m.resolveRestoredWrites(backup)
 	m.endJobs()
