@@ -154,17 +154,30 @@ func (s *stateMachine) amendMap(batch *pebble.Batch, encoded []byte, commandVers
 		return s.amendAccess(batch, amendment)
 	}
 	saved, known := s.working, new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
-	rows := slices.Concat(listSiteChanges(saved, known), listRevocations(saved, known), listBucketChanges(saved, known), listNodeRemovals(saved, known), listLaterStorageNodes(saved, known))
+	rows := slices.Concat(listSiteChanges(saved, known, commandVersion), listRevocations(saved, known), listBucketChanges(saved, known), listNodeRemovals(saved, known), listLaterStorageNodes(saved, known))
 	if commandVersion < format.Version4 {
 		rows = keepAdministratorKeys(rows, saved, known)
 	}
 	if amendment.KeepsLaterBuckets {
 		rows = append(rows, listLaterBuckets(saved.applyRows(saved.version, rows), known)...)
 	}
+	if commandVersion >= format.Version5 {
+		rows = append(rows, listFinalization(saved.applyRows(saved.version, rows), commandVersion)...)
+	}
 	if err := s.writeRows(batch, saved.version, rows); err != nil {
 		return err
 	}
 	return s.amendAccess(batch, amendment)
+}
+
+// listFinalization repeats a later finalization, because the nodes and the shards cannot return to an earlier format.
+func listFinalization(saved *Map, activeVersion uint32) []*clusterpb.Row {
+	if saved.GetActiveVersion() >= activeVersion {
+		return nil
+	}
+	settings := proto.CloneOf(saved.settings)
+	settings.ActiveVersion = activeVersion
+	return []*clusterpb.Row{newSettingsRow(settings)}
 }
 
 // listNodeRemovals returns the removed nodes of known, unless saved has them as metadata nodes.
@@ -234,7 +247,7 @@ func listLaterBuckets(saved, known *Map) (rows []*clusterpb.Row) {
 
 // listSiteChanges returns the topology of known if that is later, because the hosts of saved's replicas may be gone.
 // A later drain is undone unless a site has been removed or added.
-func listSiteChanges(saved, known *Map) []*clusterpb.Row {
+func listSiteChanges(saved, known *Map, commandVersion uint32) []*clusterpb.Row {
 	hasSameSites := slices.Equal(known.GetDataSites(), saved.GetDataSites()) && known.GetJoiningSite() == saved.GetJoiningSite() && known.GetLastJoiningSite() == saved.GetLastJoiningSite()
 	if known.topologyVersion <= saved.topologyVersion {
 		return nil
@@ -242,6 +255,9 @@ func listSiteChanges(saved, known *Map) []*clusterpb.Row {
 	settings := proto.CloneOf(saved.settings)
 	settings.DataSites, settings.JoiningSite = known.GetDataSites(), known.GetJoiningSite()
 	settings.LastJoiningSite = cmp.Or(known.GetLastJoiningSite(), saved.GetLastJoiningSite())
+	if commandVersion >= format.Version5 {
+		settings.IsRemovalTemporary = known.IsRemovalTemporary()
+	}
 	// A restored shard may have no copies in a site that has returned since, so that site is scanned again.
 	for _, site := range settings.DataSites {
 		if len(settings.DataSites) > 1 && settings.JoiningSite == "" && (site == saved.GetJoiningSite() || !slices.Contains(saved.GetDataSites(), site)) {

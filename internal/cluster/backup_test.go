@@ -4,9 +4,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 )
 
 func TestAmendedBackupAllowsNothingThatTheKnownMapDenies(t *testing.T) {
@@ -95,8 +98,35 @@ func TestAmendedBackupKeepsTheLaterHostsOfADrainedNodesReplicas(t *testing.T) {
 		return new(Map).applyRows(version, rows)
 	}
 	saved, known := buildMap(20, 1, clusterpb.NodeState_NODE_STATE_ACTIVE), buildMap(30, 2, clusterpb.NodeState_NODE_STATE_DRAINING)
-	amended := saved.applyRows(saved.version, listSiteChanges(saved, known))
+	amended := saved.applyRows(saved.version, listSiteChanges(saved, known, format.Current))
 	require.EqualValues(t, 2, amended.GetReplicas(ControlGroup)[0])
 	require.NotNil(t, amended.GetNode(2))
 	require.Equal(t, clusterpb.NodeState_NODE_STATE_ACTIVE, amended.GetNode(1).State)
+}
+
+func TestAmendedBackupKeepsTheLaterKindOfASiteRemoval(t *testing.T) {
+	buildMap := func(version uint64, isTemporary bool) *Map {
+		row := newSettingsRow(&clusterpb.Settings{DataSites: []string{"east"}, IsRemovalTemporary: isTemporary})
+		row.Version = version
+		return new(Map).applyRows(version, []*clusterpb.Row{row})
+	}
+	for _, isTemporary := range []bool{false, true} {
+		saved := buildMap(20, !isTemporary)
+		amended := saved.applyRows(saved.version, listSiteChanges(saved, buildMap(30, isTemporary), format.Current))
+		require.Equal(t, isTemporary, amended.IsRemovalTemporary())
+	}
+}
+
+func TestAmendedBackupKeepsALaterFinalization(t *testing.T) {
+	database, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
+	require.NoError(t, err)
+	defer database.Close()
+	batch, machine := database.NewIndexedBatch(), newStateMachine(func() {})
+	defer batch.Close()
+	require.NoError(t, machine.Load(batch))
+	require.NoError(t, machine.writeRows(batch, 20, []*clusterpb.Row{newSettingsRow(&clusterpb.Settings{ActiveVersion: format.Version4})}))
+	amendment, err := (&clusterpb.BackupAmendment{Known: &clusterpb.MapDelta{}}).MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, machine.amendMap(batch, amendment, format.Version5))
+	require.EqualValues(t, format.Version5, machine.working.GetActiveVersion())
 }

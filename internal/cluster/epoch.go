@@ -42,7 +42,7 @@ func saveAmendment(batch *pebble.Batch, amendment *clusterpb.BackupAmendment) er
 }
 
 // amendInitialRows does nothing unless saveAmendment has run.
-func (s *stateMachine) amendInitialRows(batch *pebble.Batch) error {
+func (s *stateMachine) amendInitialRows(batch *pebble.Batch, commandVersion uint32) error {
 	encoded, exists, err := getValue(batch, []byte(knownNodesKey))
 	if err != nil || !exists {
 		return err
@@ -52,7 +52,7 @@ func (s *stateMachine) amendInitialRows(batch *pebble.Batch) error {
 		return err
 	}
 	known := new(Map).applyRows(0, delta.Rows)
-	rows := slices.Concat(listSiteChanges(s.working, known), listNodeRemovals(s.working, known), listLaterStorageNodes(s.working, known))
+	rows := slices.Concat(listSiteChanges(s.working, known, commandVersion), listNodeRemovals(s.working, known), listLaterStorageNodes(s.working, known))
 	if err := errors.Join(batch.Delete([]byte(knownNodesKey), nil), s.writeRows(batch, s.working.version, rows)); err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (s *stateMachine) BeginEpoch(batch *pebble.Batch, version uint64) error {
 }
 
 // installInitialRows creates the map, and returns the version of the command that does so.
-func (s *stateMachine) installInitialRows(batch *pebble.Batch, rows []*clusterpb.Row) (version uint64, err error) {
+func (s *stateMachine) installInitialRows(batch *pebble.Batch, rows []*clusterpb.Row, commandVersion uint32) (version uint64, err error) {
 	if err := s.writeRows(batch, 1, rows); err != nil {
 		return 0, err
 	}
@@ -92,7 +92,7 @@ func (s *stateMachine) installInitialRows(batch *pebble.Batch, rows []*clusterpb
 	if err != nil || !exists {
 		return 1, err
 	}
-	if err := s.amendInitialRows(batch); err != nil {
+	if err := s.amendInitialRows(batch, commandVersion); err != nil {
 		return 0, err
 	}
 	version = binary.BigEndian.Uint64(value)

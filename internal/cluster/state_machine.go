@@ -171,7 +171,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 			return encodeOutcome(nil, rpc.Errorf(rpc.NotReady, "the cluster map is not initialized"))
 		}
 		var err error
-		if version, err = s.installInitialRows(batch, command.InitialRows); err != nil {
+		if version, err = s.installInitialRows(batch, command.InitialRows, commandVersion); err != nil {
 			return nil, err
 		}
 	}

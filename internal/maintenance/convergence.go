@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -70,8 +71,17 @@ func (w *shardWorker) observeCluster(context.Context) error {
 		}
 		w.policy = policy
 	}
+	term := w.getLeaderTerm(w.shardID)
+	// A restored shard has records that no earlier scan has seen.
+	if generation, _ := consensus.SplitTerm(term); term != 0 && generation != w.generation {
+		w.generation = generation
+		w.audit.restart()
+		for _, evacuation := range w.evacuations {
+			evacuation.restart()
+		}
+	}
 	// Without both sites, no change of a record could be confirmed.
-	isActive := w.isLeader() && w.canConfirmMoves()
+	isActive := term != 0 && w.canConfirmMoves()
 	if isActive {
 		w.audit.collectResult(maxAuditInterval)
 		w.startIfDue(w.audit, w.auditRecords)
@@ -138,6 +148,12 @@ func (c *scan) stop() {
 		c.cancel()
 		c.cancel = nil
 	}
+}
+
+// restart makes a new pass due, and keeps the interval.
+func (c *scan) restart() {
+	c.stop()
+	c.schedule.dueTime = time.Time{}
 }
 
 // collectResult schedules the next pass if the running one has ended. One that moved blobs is repeated at once.

@@ -1,10 +1,15 @@
 package maintenance
 
 import (
+	"context"
+	"log/slog"
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/object"
 )
 
 // The steps of Collect, for tests that run one of them alone.
@@ -34,3 +39,11 @@ func FormatPolicy(clusterMap *cluster.Map) string { return formatPolicy(clusterM
 
 // CountRequiredCopies returns the copies that the audit leaves in each data site.
 var CountRequiredCopies = countRequiredCopies
+
+// StartShardWorkers runs the work of the shards' leaders on any node.
+func StartShardWorkers(objects *object.Service, getLeaderTerm func(shardID uint32) uint64) *Service {
+	s := &Service{config: Config{UploadLifetime: DefaultUploadLifetime, GetTime: time.Now}, objects: objects, logger: slog.Default()}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.startShardWorkers(getLeaderTerm)
+	return s
+}

@@ -81,8 +81,9 @@ type Service struct {
 	goroutines sync.WaitGroup
 }
 
-// Start registers the node's handlers and starts its work. isShardLeader and store are nil on a node without that role.
-func Start(config Config, objects *object.Service, isShardLeader func(shardID uint32) bool, store *blob.Store, logger *slog.Logger) *Service {
+// Start registers the node's handlers and starts its work. getLeaderTerm and store are nil on a node without that role.
+// getLeaderTerm returns 0 for a shard that the node does not lead.
+func Start(config Config, objects *object.Service, getLeaderTerm func(shardID uint32) uint64, store *blob.Store, logger *slog.Logger) *Service {
 	config.UploadLifetime = cmp.Or(config.UploadLifetime, DefaultUploadLifetime)
 	config.RebalanceThreshold = cmp.Or(config.RebalanceThreshold, DefaultRebalanceThreshold)
 	if config.GetTime == nil {
@@ -110,8 +111,8 @@ func Start(config Config, objects *object.Service, isShardLeader func(shardID ui
 	} else if config.ConfirmsWrites {
 		s.startMarkKeeper(nil, nil)
 	}
-	if isShardLeader != nil {
-		s.startShardWorkers(isShardLeader)
+	if getLeaderTerm != nil {
+		s.startShardWorkers(getLeaderTerm)
 	}
 	return s
 }

@@ -25,7 +25,7 @@ const (
 // shardWorker does one shard's maintenance while this node leads the shard.
 type shardWorker struct {
 	*Service
-	isShardLeader func(shardID uint32) bool
+	getLeaderTerm func(shardID uint32) uint64
 	shardID       uint32
 	// transfers limits the bandwidth of all scans together.
 	transfers pacer
@@ -36,15 +36,16 @@ type shardWorker struct {
 	// Only observeCluster uses these.
 	detector    lossDetector
 	policy      string
+	generation  uint64
 	audit       *scan
 	evacuations map[rpc.NodeID]*scan
 }
 
-func (s *Service) startShardWorkers(isShardLeader func(shardID uint32) bool) {
+func (s *Service) startShardWorkers(getLeaderTerm func(shardID uint32) uint64) {
 	var workers []*shardWorker
 	for shardID := range s.objects.Metadata.GetShardCount() {
 		w := &shardWorker{
-			Service: s, isShardLeader: isShardLeader, shardID: shardID,
+			Service: s, getLeaderTerm: getLeaderTerm, shardID: shardID,
 			audit: &scan{}, evacuations: map[rpc.NodeID]*scan{},
 		}
 		s.runPeriodically("placement", fixInterval(observationInterval), w.observeCluster)
@@ -80,7 +81,7 @@ func (s *Service) computeGarbageInterval() time.Duration {
 	return min(max(time.Duration(callCount)*time.Second/garbageCallsPerSecond, minGarbageInterval), maxGarbageInterval)
 }
 
-func (w *shardWorker) isLeader() bool { return w.isShardLeader(w.shardID) }
+func (w *shardWorker) isLeader() bool { return w.getLeaderTerm(w.shardID) != 0 }
 
 func (w *shardWorker) runAsLeader(task string, getInterval func() time.Duration, pass func(context.Context) error) {
 	w.runPeriodically(task, getInterval, func(ctx context.Context) error {

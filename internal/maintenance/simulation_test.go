@@ -304,6 +304,8 @@ func TestOnlyAFewDownNodesAreLost(t *testing.T) {
 	require.Zero(t, countLostNodes(5, time.Hour), "the slowest nodes are still returning")
 	now = now.Add(1)
 	require.Equal(t, 5, countLostNodes(5, time.Hour))
+	detector.delay = 36500 * 24 * time.Hour
+	require.Zero(t, countLostNodes(5, time.Hour), "the longer delay of an outage must not overflow")
 }
 
 func TestRebalancingConvergesOnLaggingHeartbeats(t *testing.T) {

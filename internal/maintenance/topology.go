@@ -97,7 +97,7 @@ func (d *lossDetector) markLostNodes(t topology, now time.Time) {
 			continue
 		}
 		if min(node.downDuration, now.Sub(d.outageTimes[node.site])) >= d.delay ||
-			min(node.downDuration, now.Sub(d.totalOutageTimes[node.site])) >= outageDelayFactor*d.delay {
+			min(node.downDuration, now.Sub(d.totalOutageTimes[node.site]))/outageDelayFactor >= d.delay {
 			node.leaving = true
 			t.nodes[id] = node
 		}

@@ -116,9 +116,16 @@ func (s *Server) GetStatus() map[uint32]consensus.Status {
 }
 
 // IsLeader reports whether the local replica of a shard believes that it leads. It is a hint.
-func (s *Server) IsLeader(shardID uint32) bool {
-	local := s.replicas[shardID].Load()
-	return local != nil && local.group.GetStatus().Leader == s.self
+func (s *Server) IsLeader(shardID uint32) bool { return s.GetLeaderTerm(shardID) != 0 }
+
+// GetLeaderTerm returns the term in which this node leads a shard, or 0.
+func (s *Server) GetLeaderTerm(shardID uint32) uint64 {
+	if local := s.replicas[shardID].Load(); local != nil {
+		if status := local.group.GetStatus(); status.Leader == s.self {
+			return status.Term
+		}
+	}
+	return 0
 }
 
 func (s *Server) reconcileReplicas(ctx context.Context) (err error) {

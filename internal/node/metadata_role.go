@@ -211,7 +211,9 @@ func (n *Node) getGroupStatuses() map[consensus.GroupID]consensus.Status {
 	return nil
 }
 
-func (n *Node) isShardLeader(shardID uint32) bool {
-	role := n.metadataRole.Load()
-	return role != nil && role.shards.IsLeader(shardID)
+func (n *Node) getLeaderTerm(shardID uint32) uint64 {
+	if role := n.metadataRole.Load(); role != nil {
+		return role.shards.GetLeaderTerm(shardID)
+	}
+	return 0
 }

@@ -224,15 +224,15 @@ func (n *Node) createObjectService() error {
 }
 
 func (n *Node) startMaintenance() error {
-	var isShardLeader func(uint32) bool
+	var getLeaderTerm func(uint32) uint64
 	if n.config.hasRole(clusterpb.Role_ROLE_METADATA) {
-		isShardLeader = n.isShardLeader
+		getLeaderTerm = n.getLeaderTerm
 	}
 	config := n.config.Maintenance
 	config.FS, config.Directory = cmp.Or(n.config.FS, vfs.Default), n.config.DataDirectory
 	config.NodesPerMachine = n.config.NodesPerMachine
 	config.ConfirmsWrites = n.config.hasRole(clusterpb.Role_ROLE_GATEWAY) || n.config.hasRole(clusterpb.Role_ROLE_SCHEDULER)
-	n.Maintenance = maintenance.Start(config, n.Objects, isShardLeader, n.Store, n.logger)
+	n.Maintenance = maintenance.Start(config, n.Objects, getLeaderTerm, n.Store, n.logger)
 	n.addCloser(n.Maintenance.Close)
 	return nil
 }

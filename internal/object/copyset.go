@@ -97,14 +97,15 @@ func (c *copySet) selectBySite(nodes []rpc.NodeID) (selected []rpc.NodeID, compl
 	return selected, len(selected) == required*len(sites)
 }
 
-// selectPreferred returns those of preferred that can take a copy now.
+// selectPreferred returns those of preferred that can take a copy now. Only placement may resort to a node in maintenance.
 func (c *copySet) selectPreferred(preferred []rpc.NodeID) []rpc.NodeID {
 	if len(preferred) == 0 {
 		return nil
 	}
 	member := c.service.Member
 	selected, _ := c.selectBySite(slices.DeleteFunc(slices.Clone(preferred), func(node rpc.NodeID) bool {
-		return !member.IsStoreLive(node) || member.GetTransport().IsSuspect(node) || slices.Contains(c.excluded, node)
+		return !member.IsStoreLive(node) || member.GetTransport().IsSuspect(node) || slices.Contains(c.excluded, node) ||
+			member.GetMap().GetNode(node).IsInMaintenance()
 	}))
 	return selected
 }

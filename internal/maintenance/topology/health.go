@@ -6,10 +6,21 @@ import (
 	"strings"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster"
 )
 
 // maxListedNames bounds the names in one line of a status.
 const maxListedNames = 4
+
+// fullReplicaCount includes the witness.
+const fullReplicaCount = 2*cluster.VotersPerDataSite + 1
+
+const missingVotersProblem = "fewer than five voters, so the loss of a data site can stop reads; start or undrain the metadata nodes of each site and of the witness"
+
+// isSiteIncomplete reports whether site is not meant to have its voters yet.
+func isSiteIncomplete(site api.SiteStatus) bool {
+	return site.State == api.StateRemoved || site.State == api.SiteJoining
+}
 
 // FormatNames joins the first few names.
 func FormatNames(names []string) string {
@@ -97,6 +108,9 @@ func evaluateHealth(status *api.ClusterStatus, storageShortages ...string) {
 			unavailable.add("no leader", group.Name)
 		} else if group.SilentSite != "" {
 			readOnly.add("writes are not acknowledged by site", group.SilentSite)
+		}
+		if len(group.Replicas) < fullReplicaCount && !slices.ContainsFunc(status.Sites, isSiteIncomplete) {
+			degraded.add(missingVotersProblem, group.Name)
 		}
 		for _, replica := range group.Replicas {
 			if replica.State != api.ReplicaVoter {

@@ -1,6 +1,7 @@
 package topology
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -42,4 +43,13 @@ func TestLateTicksAreRecentDuringTheirHoldDown(t *testing.T) {
 	require.Equal(t, api.SlowRecently, formatSlowCause(clusterpb.Slowness_SLOWNESS_LATE_TICKS, ended))
 	require.Equal(t, "disk", formatSlowCause(clusterpb.Slowness_SLOWNESS_DISK, ended))
 	require.Equal(t, "late_ticks", formatSlowCause(clusterpb.Slowness_SLOWNESS_LATE_TICKS, &clusterpb.NodeStatus{HasLateTicks: true}))
+}
+
+func TestHealthNeedsFiveVotersInEachGroup(t *testing.T) {
+	for voterCount, expected := range map[int]string{4: api.HealthDegraded, 5: api.HealthHealthy} {
+		replicas := slices.Repeat([]api.ReplicaStatus{{State: api.ReplicaVoter}}, voterCount)
+		status := &api.ClusterStatus{Groups: []api.GroupStatus{{Leader: "node", Replicas: replicas}}}
+		evaluateHealth(status)
+		require.Equal(t, expected, status.Health, status.Problems)
+	}
 }

@@ -187,12 +187,8 @@ func (a *Administrator) planNodeRemoval(ctx context.Context, name string, reques
 		}
 		d.describeMoves()
 	}
-	if plan.CopyCount == 0 && d.node.HasRole(clusterpb.Role_ROLE_STORAGE) && a.member.IsStoreLive(d.id) && slices.Contains(d.GetDataSites(), d.node.Site) {
-		if hasKept, err := maintenance.HasKeptCopies(ctx, a.objects, d.id); err != nil {
-			return nil, err
-		} else if hasKept {
-			addDataLossRisk(plan, request, "node %q keeps copies that no record references, which may be writes that the metadata has lost; run 'mobula admin salvage' and then 'mobula admin gc --delete-kept'", name)
-		}
+	if err := a.describeKeptCopiesOfNode(ctx, d, request); err != nil {
+		return nil, err
 	}
 	if shortages := a.listShortages(d); request.Force && d.strandedCount == 0 {
 		plan.Warnings = append(plan.Warnings, shortages...)

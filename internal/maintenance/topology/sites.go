@@ -285,6 +285,9 @@ func (a *Administrator) AddSite(ctx context.Context, site string, request *api.C
 	if count, requiredCount := countWritableTargets(a.member, v.Map, site), v.countMaxBucketCopies(); count < requiredCount {
 		AppendFormatted(&plan.Problems, "site %q has %d live and active storage nodes with free space, and writes need %d", site, count, requiredCount)
 	}
+	if !slices.ContainsFunc(l.nodes, func(node metadataNode) bool { return node.site == v.GetWitnessSite() && node.acceptsReplicas() }) {
+		AppendFormatted(&plan.Warnings, "site %q has no healthy and active metadata node; until it has, the loss of a data site stops reads", v.GetWitnessSite())
+	}
 	change := v.buildChange(planReplicas(l))
 	change.JoiningSite = site
 	plan.Actions = append(plan.Actions, v.describeChange(change)...)

@@ -1,0 +1,46 @@
+package maintenance_test
+
+import (
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+)
+
+func TestRemovalOfANodeThatIsDownIsRefusedWhileASalvageIsPending(t *testing.T) {
+	const name = "east-storage-2"
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.StopNode(name)
+	formatProblems := func(t require.TestingT, request api.ChangeRequest) string {
+		plan, err := topology.NewAdministrator(f.objects).RemoveNode(f.ctx, name, &request)
+		require.NoError(t, err)
+		return strings.Join(plan.Problems, "; ")
+	}
+	f.waitUntil(func(c *assert.CollectT) { assert.Empty(c, formatProblems(c, api.ChangeRequest{})) })
+	require.NoError(t, f.objects.Member.SetSalvagePending(f.ctx, true))
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.Contains(c, formatProblems(c, api.ChangeRequest{Force: true}), "mobula admin salvage")
+	})
+	require.Empty(t, formatProblems(t, api.ChangeRequest{Force: true, AcceptDataLoss: true}))
+}
+
+func TestLeaderAuditsItsShardAgainAfterEachRestore(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1}, maintenance.Config{Disabled: true})
+	f.putObject("key", generateBytes(1, 1000))
+	const generationShift = 56 // Within the bits that consensus.SplitTerm reads as the generation.
+	var term atomic.Uint64
+	defer maintenance.StartShardWorkers(f.objects, func(uint32) uint64 { return term.Load() }).Close()
+	for generation := range uint64(4) {
+		stored := f.getBlob("key")
+		require.NoError(t, f.objects.Metadata.RemoveCopy(f.ctx, f.objects.Member.GetMap().GetPlacementEpoch(), stored, stored.Copies[0]))
+		term.Store(generation<<generationShift | 1)
+		f.waitForCopies(oneCopyPerSite)
+	}
+}
