@@ -277,5 +277,6 @@ func (r *rangeRecorder) ReadAt(data []byte, offset int64) (int, error) {
 // runPieceCommands runs the leading maps over e.piece.
 func (e *execution) runPieceCommands(output io.Writer) (*jobpb.Failure, error) {
 	input := e.attempt.task.Input
+	e.piece.ModifiedUnixMs = input.GetObject().GetModifiedUnixMs()
 	return e.runCommands(sandbox.Task{Input: e.piece, InputURL: jobplan.FormatURL(e.plan, input.BucketId, input.Key)}, output)
 }

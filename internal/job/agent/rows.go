@@ -75,6 +75,7 @@ func (e *execution) needsSharedCopy(pinned *metadatapb.PinnedObject) bool {
 // newBatchInput describes a task whose only object has data.
 func newBatchInput(plan *jobpb.Plan, task *jobpb.Task, data []byte) sandbox.BatchInput {
 	input := sandbox.BatchInput{Data: data, IsRow: jobplan.IsSheetRow(task), Variables: jobplan.ListVariables(plan, task)}
+	input.ModifiedUnixMs = task.Input.Object.ModifiedUnixMs
 	if pinned := task.Input; input.IsRow {
 		input.Name = task.Row.Paths[0]
 	} else {

@@ -67,7 +67,7 @@ func (e *execution) streamInput(task *sandbox.Task) (isStreamed bool) {
 		}
 		return nil
 	})
-	task.Input = &sandbox.File{Name: jobplan.GetFileName(pinned.Key), Path: placeholder.Name()}
+	task.Input = &sandbox.File{Name: jobplan.GetFileName(pinned.Key), Path: placeholder.Name(), ModifiedUnixMs: pinned.Object.ModifiedUnixMs}
 	task.Stdin = reader
 	destination := io.Writer(writer)
 	if needsCheck {

@@ -23,6 +23,8 @@ const (
 type BatchInput struct {
 	Name, URL string
 	Data      []byte
+	// ModifiedUnixMs is as in File.
+	ModifiedUnixMs int64
 	// With IsRow, the file is the only one of Task.RowFiles.
 	IsRow     bool
 	Variables []string
@@ -50,7 +52,7 @@ func (s *Sandbox) RunBatch(ctx context.Context, command string, inputs []BatchIn
 	request := &sandboxpb.Request{}
 	for _, input := range inputs {
 		member := &sandboxpb.Request{InputUrl: []byte(replaceNUL(input.URL)), Variables: input.Variables}
-		task := Task{Input: &File{Name: input.Name, Data: input.Data}}
+		task := Task{Input: &File{Name: input.Name, Data: input.Data, ModifiedUnixMs: input.ModifiedUnixMs}}
 		if input.IsRow {
 			task = Task{RowFiles: []File{*task.Input}}
 		}

@@ -37,6 +37,8 @@ const (
 // It is the same for all of them, so no index looks older than its data.
 var defaultFileTime = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+func (f File) getModifiedUnixMs() int64 { return cmp.Or(f.ModifiedUnixMs, defaultFileTime.UnixMilli()) }
+
 func replaceNUL(text string) string { return strings.ReplaceAll(text, "\x00", replacementCharacter) }
 
 // normalizeNames returns the files under names that the kernel accepts. Over-long names lose their
@@ -78,22 +80,12 @@ func inlineFiles(files []File) []*sandboxpb.File {
 		if totalBytes += len(file.Data); file.Path != "" || totalBytes > maxInlineBytes {
 			return nil
 		}
-		inline[index] = &sandboxpb.File{Name: []byte(file.Name), Data: file.Data}
-		if len(files) > 1 {
-			inline[index].ModifiedUnixMs = file.ModifiedUnixMs
-		}
+		inline[index] = &sandboxpb.File{Name: []byte(file.Name), Data: file.Data, ModifiedUnixMs: file.getModifiedUnixMs()}
 	}
 	return inline
 }
 
-func (m *Manager) placeInputs(directory string, files []File) error {
-	if len(files) > 1 {
-		return m.placeTree(directory, files, 0o444, defaultFileTime)
-	}
-	return m.placeTree(directory, files, 0o444, time.Time{})
-}
-
-// emptyLayers undoes placeInputs, and keeps the layers for the next call. Removing a directory frees a block, for which
+// emptyLayers undoes placeTree, and keeps the layers for the next call. Removing a directory frees a block, for which
 // ext4 without a journal waits in the disk's queue if it is mounted with discard.
 func emptyLayers(directory string) error {
 	layers, err := listPath(directory)
@@ -143,8 +135,7 @@ func createDirectories(root, relativePath string) error {
 }
 
 // placeTree fills a directory that is empty, or has empty layers, for mountPrivateView. files have passed checkTreeNames.
-// Unless defaultTime is zero, each file gets its own modification time, or else that one.
-func (m *Manager) placeTree(directory string, files []File, mode os.FileMode, defaultTime time.Time) error {
+func (m *Manager) placeTree(directory string, files []File, mode os.FileMode) error {
 	err := createDirectories(directory, visibleLayer)
 	if m.usesMetacopy && err == nil {
 		err = createDirectories(directory, dataLayer)
@@ -165,8 +156,8 @@ func (m *Manager) placeTree(directory string, files []File, mode os.FileMode, de
 		} else if err = placeFile(dataDirectory, data, mode); err == nil {
 			err = createMetacopy(filepath.Join(dataDirectory, data.Name), visiblePath)
 		}
-		if err == nil && !defaultTime.IsZero() {
-			err = os.Chtimes(visiblePath, time.Time{}, time.UnixMilli(cmp.Or(file.ModifiedUnixMs, defaultTime.UnixMilli())))
+		if err == nil {
+			err = os.Chtimes(visiblePath, time.Time{}, time.UnixMilli(file.getModifiedUnixMs()))
 		}
 		if err != nil {
 			return err

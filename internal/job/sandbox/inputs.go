@@ -15,6 +15,8 @@ import (
 type inputStore struct {
 	// memory is writableInput.
 	memory int
+	// prefix is empty, or a directory of inputPath with a final slash, which holds the files instead.
+	prefix string
 	// isMounted is set while files on disk cover inputPath.
 	isMounted bool
 	// isPresented is set from present to withdraw. A task that needs no process and opens no file never sets it.
@@ -38,7 +40,7 @@ func (s *inputStore) present(request *sandboxpb.Request) error {
 		return err
 	}
 	for _, sidecar := range getSidecars(request) {
-		descriptor, err := s.createFile(string(sidecar.Name))
+		descriptor, err := s.createFile(s.prefix + string(sidecar.Name))
 		if err == nil {
 			err = writeContent(descriptor, sidecar)
 		}
@@ -47,7 +49,10 @@ func (s *inputStore) present(request *sandboxpb.Request) error {
 		}
 	}
 	if s.isMounted = len(request.InputName) > 0 && len(request.Files) == 0 || request.HasInputTree; s.isMounted {
-		return runPrivileged(func() error { return mountPrivateView(linkedInputPath, emptyPath, inputPath) })
+		if err := s.createParents(s.prefix); err != nil {
+			return err
+		}
+		return runPrivileged(func() error { return mountPrivateView(linkedInputPath, emptyPath, inputPath+"/"+s.prefix) })
 	}
 	return nil
 }
@@ -58,14 +63,14 @@ func getSidecars(request *sandboxpb.Request) []*sandboxpb.File {
 
 // replaceInput replaces the last task's input with the first of files, or removes it.
 func (s *inputStore) replaceInput(files []*sandboxpb.File) (err error) {
-	if s.reusedName != "" && (len(files) == 0 || path.Dir(string(files[0].Name)) != path.Dir(s.reusedName)) {
+	if s.reusedName != "" && (len(files) == 0 || path.Dir(s.prefix+string(files[0].Name)) != path.Dir(s.reusedName)) {
 		s.reusedName, err = "", errors.Join(unix.Close(s.reusedFile), s.removeFile(s.reusedName))
 	}
 	if err != nil || len(files) == 0 {
 		return err
 	}
 	previousName := s.reusedName
-	if s.reusedName = string(files[0].Name); previousName == "" {
+	if s.reusedName = s.prefix + string(files[0].Name); previousName == "" {
 		s.reusedFile, err = s.createFile(s.reusedName)
 	} else if s.reusedName != previousName {
 		// A rename would take a lock of the whole kernel.
@@ -93,7 +98,7 @@ func writeContent(descriptor int, file *sandboxpb.File) error {
 		}
 		offset += count
 	}
-	if err := unix.Ftruncate(descriptor, int64(len(data))); err != nil || file.ModifiedUnixMs == 0 {
+	if err := unix.Ftruncate(descriptor, int64(len(data))); err != nil {
 		return err
 	}
 	modified := unix.NsecToTimeval(time.UnixMilli(file.ModifiedUnixMs).UnixNano())
@@ -106,10 +111,14 @@ func (s *inputStore) withdraw(request *sandboxpb.Request) error {
 	}
 	s.isPresented = false
 	if s.isMounted {
-		return runPrivileged(func() error { return unix.Unmount(inputPath, unix.MNT_DETACH) })
+		err := runPrivileged(func() error { return unix.Unmount(inputPath+"/"+s.prefix, unix.MNT_DETACH) })
+		if err != nil || s.prefix == "" {
+			return err
+		}
+		return unix.Unlinkat(s.memory, s.prefix, unix.AT_REMOVEDIR)
 	}
 	for _, file := range getSidecars(request) {
-		if err := s.removeFile(string(file.Name)); err != nil {
+		if err := s.removeFile(s.prefix + string(file.Name)); err != nil {
 			return err
 		}
 	}

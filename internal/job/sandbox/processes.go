@@ -206,6 +206,9 @@ func (e *Execution) reapChildren() (hasChildren bool, err error) {
 		} else if pid <= 0 {
 			return true, err
 		}
+		if err := e.worker.checkAnswerOrder(); err != nil {
+			return true, err
+		}
 		if e.readRecords(); e.tracer != nil {
 			if e.tracer.HandleStatus(pid, status); e.tracer.Err != nil && e.limitFailure == nil {
 				e.killForTracer()

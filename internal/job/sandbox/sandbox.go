@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +31,7 @@ type File struct {
 	Name string
 	Data []byte
 	Path string
-	// ModifiedUnixMs is the modification time that a task sees, unless it is zero or the file is an input without sidecars.
+	// ModifiedUnixMs is the modification time that a task sees. Zero stands for defaultFileTime.
 	ModifiedUnixMs int64
 	// IsStdout marks the output of an earlier command, whose Name says nothing about its format.
 	IsStdout bool
@@ -183,7 +182,7 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		}
 		directory := filepath.Join(s.directory, inputDirectory)
 		defer func() { err = errors.Join(err, removeContents(directory)) }()
-		if err := s.manager.placeTree(directory, task.InputTree, 0o444, defaultFileTime); err != nil {
+		if err := s.manager.placeTree(directory, task.InputTree, 0o444); err != nil {
 			return nil, err
 		}
 	}
@@ -196,7 +195,11 @@ func (s *Sandbox) RunTask(ctx context.Context, task Task) (failure *api.TaskErro
 		if request.Files = inlineFiles(files); request.Files == nil {
 			directory := filepath.Join(s.directory, inputDirectory)
 			defer func() { err = errors.Join(err, emptyLayers(directory)) }()
-			if err := s.manager.placeInputs(directory, files); err != nil {
+			err := s.manager.placeTree(directory, files, 0o444)
+			if err == nil && s.spec.IsWorker {
+				request.Sources, err = listSources(files)
+			}
+			if err != nil {
 				return nil, err
 			}
 		}
@@ -268,13 +271,11 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		return nil, ErrStreamDeclined
 	}
 	if err == nil && request.IsWorker {
-		var assetFailure *sandboxpb.Failure
-		if assetFailure, err = s.checkWorkerAssets(ctx, check); assetFailure != nil {
-			result = cmp.Or(result, assetFailure)
+		var hasSharedDamage bool
+		if result, hasSharedDamage, err = s.checkWorkerReads(ctx, check, task, result); hasSharedDamage {
 			defer s.stopRunner()
 		}
-	}
-	if err == nil && result == nil {
+	} else if err == nil && result == nil {
 		result, err = s.checkInputs(ctx, check, runner.lastReply)
 	}
 	if err != nil {

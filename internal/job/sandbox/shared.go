@@ -136,5 +136,5 @@ func (f *JobFiles) placeAssets(assets []File) error {
 			isListed[name], f.assetNames = true, append(f.assetNames, []byte(name))
 		}
 	}
-	return f.manager.placeTree(filepath.Join(directory, assetsDirectory), assets, 0o555, defaultFileTime)
+	return f.manager.placeTree(filepath.Join(directory, assetsDirectory), assets, 0o555)
 }

@@ -91,6 +91,28 @@ func TestInputAndSidecarHaveTheirOwnTimes(t *testing.T) {
 	}
 }
 
+func TestSingleInputHasItsOwnTime(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s, w := f.newSandbox(Spec{}), f.newWorker(Spec{})
+	const command, code = `date -r "$MOBULA_INPUT_FILE" +%s`, `output = "%d\n" % os.stat(task["input_file"]).st_mtime`
+	for index, input := range []File{{Data: []byte("a")}, {Path: f.writeBlob([]byte("b"))}, {Data: []byte("c")}} {
+		input.Name, input.ModifiedUnixMs = "a.txt", 1000*int64(index+1)
+		s.requireTaskOutput(Task{Command: command, Input: &input}, formatLine(index+1))
+		require.Equal(t, formatLine(index+1), string(w.runAlone(code, input).Stdout))
+	}
+	inputs := []BatchInput{{Name: "a.txt", URL: "s3://b/" + code, Data: []byte("d"), ModifiedUnixMs: 7000}}
+	for box, command := range map[*Sandbox]string{s.Sandbox: command, w.Sandbox: workerCommand} {
+		var results []BatchResult
+		for len(results) == 0 { // A busy machine may void a batch.
+			var err error
+			results, _, err = box.RunBatch(t.Context(), command, inputs)
+			require.NoError(t, err)
+		}
+		require.Equal(t, "7\n", string(results[0].Stdout))
+	}
+}
+
 func TestTaskEndsWithItsLastProcess(t *testing.T) {
 	runInBothModes(t, func(f *fixture) {
 		s := f.newSandbox(Spec{})

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"bytes"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ import (
 // A worker is one Execution that serves many tasks. Its command starts like any other, with a pipe as stdin. Its Wait
 // then serves requests (worker_process.go) until the worker ends or must be replaced. This file starts one worker after
 // another, and forms the replies. See docs/workers.md and journal/workers.md.
+
+// maxRestartedFailureCount failures in a row each occur in a worker that has not just failed another task.
+const maxRestartedFailureCount = 16
 
 // workerServer is the state of a runner from its first request for a worker on. It serves no other command.
 type workerServer struct {
@@ -28,6 +32,8 @@ type workerServer struct {
 	batch      *sandboxpb.Reply
 	batchStart time.Time
 	batchBytes int
+	// failureCount counts the failed tasks since the last one that has succeeded.
+	failureCount uint
 	// process is nil between two workers.
 	process *workerProcess
 }
@@ -101,6 +107,12 @@ func (s *workerServer) runWorker() error {
 	return s.directories.clean()
 }
 
+// isRestartDue reports whether a worker's second failure in a row is checked in a new one. Where all tasks fail in new
+// workers too, ever fewer pay for a start.
+func (s *workerServer) isRestartDue() bool {
+	return s.failureCount < maxRestartedFailureCount || bits.OnesCount(s.failureCount) == 1
+}
+
 // failTask takes the reply of a worker's Execution, which has ended during a task.
 func (s *workerServer) failTask(w *workerProcess, reply *sandboxpb.Reply) error {
 	if reply.Failure == nil {
@@ -131,6 +143,9 @@ func (s *workerServer) finishTask(task *workerTask, reply *sandboxpb.Reply, outp
 	}
 	if s.tasks = s.tasks[1:]; err != nil {
 		return err
+	}
+	if s.failureCount++; reply.Failure == nil {
+		s.failureCount = 0
 	}
 	if s.batch == nil {
 		return s.sendReply(reply)

@@ -29,8 +29,15 @@ type workerProcess struct {
 	task *workerTask
 	// startedTaskCount includes task. intactTaskCount counts the last tasks that needed no observation of their reads.
 	startedTaskCount, intactTaskCount int
+	// hasEnded is set once serve has returned.
+	hasEnded bool
 	// isVoid is set if the worker has been ended for a reason that is not the failure of its task.
 	isVoid bool
+	// sourcesByPath has the observed files that were open at the last answer, with the values of FileSource or "".
+	sourcesByPath  map[string]string
+	hasMappedInput bool
+	// hasFailedTask is set if the last answer had another status than 0.
+	hasFailedTask bool
 	// hasProcessEvents is set if a process has stopped or ended during the task.
 	hasProcessEvents bool
 	// processNames is nil, or the result of listProcesses since the last such event.
@@ -79,6 +86,7 @@ func (w *workerProcess) serve() error {
 		}
 	}
 	signalAll(unix.SIGKILL)
+	w.hasEnded = true
 	return err
 }
 
@@ -206,7 +214,7 @@ func (w *workerProcess) acceptTask() (isAlive bool, err error) {
 		e.watchdog.nextCheck = e.GetDeadline()
 	}
 	w.task, w.startedTaskCount, w.stall = task, w.startedTaskCount+1, stallDetector{}
-	w.isVoid = !w.observeReads(task.observedPaths) || w.hasProcessEvents && e.observer.FinishTask(e) != nil
+	w.isVoid = !w.observeReads(task) || w.hasProcessEvents && e.observer.FinishTask(e) != nil
 	w.hasProcessEvents = false
 	return !w.isVoid, nil
 }
@@ -227,6 +235,14 @@ func (w *workerProcess) serveTask() (isAlive bool, err error) {
 		}
 	}
 	reply, output := &sandboxpb.Reply{Failure: reported}, noWorkerOutput
+	if violation == nil {
+		reply.Reads = w.takeReads()
+		// The last failure may have left the worker broken.
+		if w.isVoid = w.isVoid || reported != nil && w.hasFailedTask && w.server.isRestartDue(); w.isVoid {
+			return false, nil
+		}
+		w.hasFailedTask = reported != nil
+	}
 	if violation == nil && reported != nil {
 		output, _ = w.task.openOutput() // It is only kept for the task's logs.
 	} else if violation == nil {
@@ -237,7 +253,7 @@ func (w *workerProcess) serveTask() (isAlive bool, err error) {
 	switch {
 	case errors.Is(err, errNeedsDisk):
 		w.task, w.hasShortTasks = nil, false
-		return w.isAlive(), w.server.abandonTask(task)
+		return w.isAlive() && !w.hasMappedInput, w.server.abandonTask(task)
 	case violation != nil || err != nil:
 		e.limitFailure = violation
 		return false, err
@@ -247,7 +263,7 @@ func (w *workerProcess) serveTask() (isAlive bool, err error) {
 	w.task, w.hasShortTasks = nil, hasSmallOutputs && time.Since(e.watchdog.start) < maxShortTaskDuration
 	// What follows the answer has been printed between two tasks.
 	isReusable := w.pipes.stdin >= 0 && bytes.IndexByte(w.pipes.printed, '\n') == len(w.pipes.printed)-1
-	return w.isAlive() && isReusable, w.server.finishTask(task, reply, output)
+	return w.isAlive() && isReusable && !w.hasMappedInput, w.server.finishTask(task, reply, output)
 }
 
 // waitForAnswer sends the task. It reports whether the worker has printed a line before its end or a limit, or anything
@@ -261,7 +277,7 @@ func (w *workerProcess) waitForAnswer() (hasAnswer bool, err error) {
 	for err == nil && !hasAnswer && w.isAlive() {
 		var isReadable bool
 		// A worker may answer and exit at once.
-		if isReadable, err = w.waitForEvent(w.pipes.stdout); err == nil && (isReadable || !w.isAlive()) {
+		if isReadable, err = w.waitForEvent(w.pipes.stdout); err == nil && (isReadable || len(w.pipes.printed) > 0 || !w.isAlive()) {
 			err = w.observeOrder()
 			hasAnswer = w.pipes.receive() || w.task.hasPrintedEarly
 		}
@@ -269,11 +285,33 @@ func (w *workerProcess) waitForAnswer() (hasAnswer bool, err error) {
 	return hasAnswer && w.execution.limitFailure == nil && !w.isVoid, err
 }
 
+// checkAnswerOrder precedes each event that the tracer handles. A process stays stopped until then, so an answer that
+// has arrived is no consequence of that event, and the task does not fail for it. w may be nil.
+func (w *workerProcess) checkAnswerOrder() error {
+	if w == nil || w.hasEnded || w.task == nil || w.task.isAnswered || !w.pipes.hasUnreadStdout() && len(w.pipes.printed) == 0 {
+		return nil
+	}
+	err := w.observeOrder()
+	if w.pipes.receive() && !w.execution.observer.HasExitingProcess() {
+		w.closeTaskEvents()
+	}
+	w.hasProcessEvents = true
+	return err
+}
+
+// closeTaskEvents makes later events of the worker's processes count as those between two tasks. It is idempotent.
+func (w *workerProcess) closeTaskEvents() {
+	if e := w.execution; !w.task.isAnswered {
+		e.readRecords()
+		w.task.isAnswered, w.task.processFailure, w.hasProcessEvents = true, e.observer.FinishTask(e), false
+	}
+}
+
 // inspectProcesses follows an answer. It returns the failure of a process or a limit.
 func (w *workerProcess) inspectProcesses() (*sandboxpb.Failure, error) {
 	e := w.execution
 	// A child that crashes closes its pipes before its end is reported.
-	for e.observer.HasExitingProcess() && e.limitFailure == nil && !w.isVoid {
+	for !w.task.isAnswered && e.observer.HasExitingProcess() && e.limitFailure == nil && !w.isVoid {
 		if _, err := w.waitForEvent(-1); err != nil {
 			return nil, err
 		}
@@ -286,10 +324,8 @@ func (w *workerProcess) inspectProcesses() (*sandboxpb.Failure, error) {
 			return newMemoryFailure(e.setup.MemoryLimitBytes), err
 		}
 	}
-	e.readRecords()
-	w.hasProcessEvents = false
-	if failure := e.observer.FinishTask(e); failure != nil {
-		return failure, nil
+	if w.closeTaskEvents(); w.task.processFailure != nil {
+		return w.task.processFailure, nil
 	}
 	if w.task.isInMemory && time.Since(e.watchdog.start) < measurementCostFactor*w.measurementCost {
 		return nil, nil
@@ -356,7 +392,7 @@ func (w *workerProcess) describeTask(reply *sandboxpb.Reply) {
 	e.clearLog()
 	e.describeStderr(reply)
 	reply.PeakMemoryBytes = max(e.watchdog.peakMemoryBytes, w.residentBytes, pageBytes)
-	reply.Reads, reply.StartReads, w.startReads = w.listReads(), w.startReads, nil
+	reply.StartReads, w.startReads = w.startReads, nil
 }
 
 func isThreadFailure(failure *sandboxpb.Failure) bool {

@@ -24,11 +24,13 @@ type workerTask struct {
 	isInMemory bool
 	// hasBeenRead is set once the worker has read the task's line, unless it has printed something before that.
 	hasBeenRead, hasPrintedEarly bool
+	// isAnswered is set once the worker has printed a line for it. processFailure is then that of the earlier events.
+	isAnswered     bool
+	processFailure *sandboxpb.Failure
 	// lacksOutputDirectory is set once that has been removed.
 	lacksOutputDirectory bool
 }
 
-func (t *workerTask) getInputLinkName() string       { return t.id + "-input" }
 func (t *workerTask) getOutputFileName() string      { return t.id + "-output" }
 func (t *workerTask) getOutputDirectoryName() string { return t.id + "-files" }
 
@@ -38,7 +40,9 @@ func (s *workerServer) beginTask() (*workerTask, error) {
 	inspected := newExecution(s.Runner, s.tasks[0])
 	task := &workerTask{id: strconv.FormatUint(s.lastTaskID, 10), request: s.tasks[0], input: inspected.Input}
 	if inspected.prepareObservation(); inspected.readObserver != nil {
-		task.observedPaths = inspected.readObserver.ListPaths()
+		for _, path := range inspected.readObserver.ListPaths() {
+			task.observedPaths = append(task.observedPaths, task.getInputPath(path))
+		}
 	}
 	// A file and a directory on disk cost more than a short task. One whose outputs do not suit memory runs again.
 	hasSmallInput := len(task.request.Files) > 0 || len(task.request.InputName) == 0
@@ -46,8 +50,8 @@ func (s *workerServer) beginTask() (*workerTask, error) {
 	if task.directory = &s.directories.disk; task.isInMemory {
 		task.directory = &s.directories.memory
 	}
+	s.inputs.prefix = task.id + "/"
 	err := errors.Join(s.inputs.present(task.request),
-		unix.Symlinkat(inputPath, s.directories.memory.descriptor, task.getInputLinkName()),
 		unix.Mkdirat(task.directory.descriptor, task.getOutputDirectoryName(), directoryMode))
 	if err != nil {
 		return nil, fmt.Errorf("present the files of a worker's task: %w", err)
@@ -57,9 +61,7 @@ func (s *workerServer) beginTask() (*workerTask, error) {
 
 // endTask withdraws the task's input, and removes its output.
 func (s *workerServer) endTask(task *workerTask) error {
-	// The worker may have removed these, or have created neither.
-	_ = unix.Unlinkat(s.directories.memory.descriptor, task.getInputLinkName(), 0)
-	_ = unix.Unlinkat(task.directory.descriptor, task.getOutputFileName(), 0)
+	_ = unix.Unlinkat(task.directory.descriptor, task.getOutputFileName(), 0) // The worker may not have created it.
 	return errors.Join(task.removeOutputDirectory(), s.inputs.withdraw(task.request), s.inputs.replaceInput(nil))
 }
 
@@ -70,9 +72,12 @@ func (t *workerTask) listObservedPaths() (paths [][]byte) {
 	return paths
 }
 
-// getInputPath returns the task's own name for a path below inputPath.
+// getInputPath returns the task's own path for one of the node's, which differs below inputPath.
 func (t *workerTask) getInputPath(path string) string {
-	return workerMemoryPath + "/" + t.getInputLinkName() + strings.TrimPrefix(path, inputPath)
+	if name, isInput := strings.CutPrefix(path, inputPath+"/"); isInput {
+		return inputPath + "/" + t.id + "/" + name
+	}
+	return path
 }
 
 func (t *workerTask) encodeLine() ([]byte, error) {
@@ -91,7 +96,7 @@ func (t *workerTask) encodeLine() ([]byte, error) {
 		name, value, _ := strings.Cut(assignment, "=")
 		// Only a cell with objects has a directory of its name. Any other value is text, whatever it looks like.
 		directory := inputPath + "/" + name
-		if isInDirectory(value, directory) && unix.Access(directory, unix.X_OK) == nil {
+		if isInDirectory(value, directory) && unix.Access(t.getInputPath(directory), unix.X_OK) == nil {
 			value = t.getInputPath(value)
 		}
 		line.Variables[name] = value

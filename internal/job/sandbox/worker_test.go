@@ -101,7 +101,7 @@ func TestWorkerServesTasksWithTheirOwnFilesAndStderr(t *testing.T) {
 	t.Parallel()
 	w := newFixture(t, Config{}).newWorker(Spec{Init: "echo prepared > init.txt"})
 	const code = `print("note", task["id"], file=sys.stderr); kept.append(task)
-output = json.dumps([task, open(task["input_file"]).read(), open("init.txt").read(), os.listdir("/input"),
+output = json.dumps([task, open(task["input_file"]).read(), open("init.txt").read(), os.listdir(os.path.dirname(task["input_file"])),
     [path for old in kept[:-1] for path in (old["input_file"], old["output_file"], old["output_directory"]) if os.path.exists(path)]])`
 	for index := range 6 {
 		input := File{Name: `a "é".txt`, Data: fmt.Append(nil, "content ", index)}

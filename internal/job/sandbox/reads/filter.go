@@ -1,7 +1,6 @@
 package reads
 
 import (
-	"os"
 	"runtime"
 	"slices"
 	"sync"
@@ -18,7 +17,7 @@ var dup2Number = map[string]uint32{"amd64": 33, "arm64": unix.SYS_DUP3}[runtime.
 
 var (
 	getOffsetFilter = sync.OnceValue(func() *unix.SockFprog { return assembleFilter() })
-	// No offset shows a read of an empty file or of a pipe, whose name os.Stat does not find.
+	// No offset shows a read of an empty file or of a pipe.
 	getEveryReadFilter = sync.OnceValue(func() *unix.SockFprog {
 		return assembleFilter(unix.SYS_READ, unix.SYS_READV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE)
 	})
@@ -27,14 +26,8 @@ var (
 // GetFilter returns the seccomp filter that stops a tracee for InspectSyscall. Without a tracer those calls fail.
 // The observed files must exist at the first call.
 func (o *Observer) GetFilter() *unix.SockFprog {
-	if o.filter != nil {
-		return o.filter
-	}
-	o.filter = getOffsetFilter()
-	for path := range o.cursors {
-		if info, err := os.Stat(path); err != nil || info.Size() == 0 {
-			o.filter = getEveryReadFilter()
-		}
+	if o.filter == nil {
+		o.filter = o.identifyFiles()
 	}
 	return o.filter
 }
@@ -65,7 +58,7 @@ func buildFilter(extraNumbers []uint32) []bpf.Instruction {
 	}
 	for _, number := range append([]uint32{
 		unix.SYS_CLOSE, unix.SYS_CLOSE_RANGE, dup2Number, unix.SYS_DUP3, unix.SYS_EXECVE, unix.SYS_EXECVEAT,
-		unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_IO_SUBMIT,
+		unix.SYS_PREAD64, unix.SYS_PREADV, unix.SYS_PREADV2, unix.SYS_IO_SUBMIT, unix.SYS_MREMAP,
 	}, extraNumbers...) {
 		addRule(number, stop)
 	}
@@ -73,8 +66,7 @@ func buildFilter(extraNumbers []uint32) []bpf.Instruction {
 	addRule(unix.SYS_SENDFILE, stopUnlessZero(2)...)
 	addRule(unix.SYS_SPLICE, stopUnlessZero(1)...)
 	addRule(unix.SYS_COPY_FILE_RANGE, stopUnlessZero(1)...)
-	// The dynamic linker maps libraries with MAP_DENYWRITE.
 	addRule(unix.SYS_MMAP, seccomp.LoadArgument(3, 0),
-		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.MAP_ANONYMOUS | unix.MAP_DENYWRITE, SkipTrue: 1}, stop)
+		bpf.JumpIf{Cond: bpf.JumpBitsSet, Val: unix.MAP_ANONYMOUS, SkipTrue: 1}, stop)
 	return append(program, allow)
 }

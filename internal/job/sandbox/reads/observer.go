@@ -6,12 +6,8 @@
 package reads
 
 import (
-	"errors"
-	"io/fs"
 	"math"
 	"os"
-	"slices"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
@@ -31,14 +27,25 @@ type Read struct {
 
 // Observer is called while the thread in question is stopped.
 type Observer struct {
-	// cursors has an entry for each observed path.
-	cursors map[string][]*cursor
-	// pathsByPID has the paths for which a process may have a cursor.
-	pathsByPID map[int][]string
-	record     func(Read)
+	paths []string
+	// files is nil until GetFilter.
+	files       map[fileID]*observedFile
+	mappedFiles []*observedFile
+	processes   map[int]*process
+	// seeks has the last call of each thread if that is an lseek of an observed file.
+	seeks  map[int]*seek
+	record func(Read)
 	// isBlind is set once everything has been recorded as read.
 	isBlind bool
 	filter  *unix.SockFprog
+}
+
+type process struct {
+	// files are those for which it may have a cursor.
+	files       map[*observedFile]bool
+	hasExecuted bool
+	// hasInspectedExit is set once its descriptors have been seen at the end of a thread.
+	hasInspectedExit bool
 }
 
 // cursor is a descriptor whose offset has been seen. The bytes from start to its current offset have not been
@@ -46,27 +53,33 @@ type Observer struct {
 type cursor struct {
 	pid, descriptor int
 	start           int64
+	// seek is nil, or the call that is expected to move the offset to start.
+	seek *seek
 }
 
-// openFile is a descriptor of an observed file in a stopped thread.
-type openFile struct {
-	pid, threadID, descriptor int
-	path                      string
-	offset, size              int64
+// seek is an lseek, whose result no stop shows. It may fail, and other threads may stop before it has run.
+type seek struct {
+	threadID int
+	// origin is the offset before the call.
+	origin int64
 }
 
-// NewObserver takes paths as /proc shows them. A pipe is observed like an empty file.
+// NewObserver takes absolute paths, and the name of a pipe as /proc shows it. A pipe is observed like an empty file.
 func NewObserver(paths []string, record func(Read)) *Observer {
-	o := &Observer{cursors: make(map[string][]*cursor, len(paths)), pathsByPID: map[int][]string{}, record: record}
-	for _, path := range paths {
-		o.cursors[path] = nil
+	return &Observer{paths: paths, processes: map[int]*process{}, seeks: map[int]*seek{}, record: record}
+}
+
+func (o *Observer) getProcess(pid int) *process {
+	if o.processes[pid] == nil {
+		o.processes[pid] = &process{files: map[*observedFile]bool{}}
 	}
-	return o
+	return o.processes[pid]
 }
 
 // InspectSyscall precedes a call that the filter has stopped.
 func (o *Observer) InspectSyscall(pid, threadID int, number uint32, arguments [6]uint64) {
 	findFile := func(index int) *openFile { return o.findFile(pid, threadID, int(int32(arguments[index]))) }
+	delete(o.seeks, threadID)
 	switch number {
 	case unix.SYS_CLOSE:
 		o.releaseFile(findFile(0), pid)
@@ -81,7 +94,11 @@ func (o *Observer) InspectSyscall(pid, threadID int, number uint32, arguments [6
 	case unix.SYS_PREAD64:
 		o.recordRange(findFile(0), pid, int64(arguments[3]), arguments[2])
 	case unix.SYS_MMAP:
-		o.recordRange(findFile(4), pid, int64(arguments[5]), arguments[1])
+		o.recordMapping(findFile(4), int64(arguments[5]), arguments[1])
+	case unix.SYS_MREMAP:
+		if arguments[2] > arguments[1] {
+			o.recordGrowth(pid, threadID, arguments[0])
+		}
 	// The other calls keep their length or their offset in the tracee's memory.
 	case unix.SYS_PREADV, unix.SYS_PREADV2:
 		o.recordRange(findFile(0), pid, int64(arguments[3]), math.MaxUint64)
@@ -92,9 +109,7 @@ func (o *Observer) InspectSyscall(pid, threadID int, number uint32, arguments [6
 	case unix.SYS_IO_SUBMIT:
 		o.recordEverything()
 	case unix.SYS_CLOSE_RANGE, unix.SYS_EXECVE, unix.SYS_EXECVEAT:
-		// The runner's new child is unreadable until its execve, and has read nothing.
-		files, _ := o.listFiles(pid, threadID)
-		for _, file := range files {
+		for _, file := range o.listFiles(pid, threadID) {
 			if number != unix.SYS_CLOSE_RANGE || uint32(file.descriptor) >= uint32(arguments[0]) {
 				o.releaseFile(file, 0)
 			}
@@ -106,33 +121,38 @@ func (o *Observer) InspectSyscall(pid, threadID int, number uint32, arguments [6
 
 // InspectExec follows a successful execve. What was read before it is not the new program's.
 func (o *Observer) InspectExec(pid int) {
-	files, _ := o.listFiles(pid, pid)
-	for _, file := range files {
-		start := file.offset
-		if _, shared := o.findCursors(file); len(shared) > 0 {
-			start = shared[0].start
+	o.getProcess(pid).hasExecuted = true
+	for _, file := range o.listFiles(pid, pid) {
+		start, pendingSeek := file.offset, (*seek)(nil)
+		if _, shared := file.findCursors(); len(shared) > 0 {
+			start, pendingSeek = shared[0].start, shared[0].seek
 		}
-		o.addCursor(file, start)
+		o.addCursor(file, start).seek = pendingSeek
 	}
 }
 
 // InspectExit precedes the end of a thread.
 func (o *Observer) InspectExit(pid, threadID int) {
-	files, err := o.listFiles(pid, threadID)
-	if errors.Is(err, fs.ErrPermission) && o.pathsByPID[pid] != nil {
-		o.recordEverything()
-	}
-	for _, file := range files {
+	delete(o.seeks, threadID)
+	for _, file := range o.listFiles(pid, threadID) {
 		o.recordProgress(file, pid)
+	}
+	// SIGKILL ends this stop too. A thread releases its memory before its descriptors.
+	if sizes, _ := os.ReadFile(getProcPath(threadID, "statm")); len(sizes) > 0 && !strings.HasPrefix(string(sizes), "0 ") {
+		o.getProcess(pid).hasInspectedExit = true
 	}
 }
 
 // RemoveProcess follows the end of all threads of pid.
 func (o *Observer) RemoveProcess(pid int) {
-	for _, path := range o.pathsByPID[pid] {
-		o.cursors[path] = slices.DeleteFunc(o.cursors[path], func(c *cursor) bool { return c.pid == pid })
+	ended := o.getProcess(pid)
+	if !ended.hasInspectedExit {
+		o.recordEverything()
 	}
-	delete(o.pathsByPID, pid)
+	for file := range ended.files {
+		file.removeCursors(func(c *cursor) bool { return c.pid == pid })
+	}
+	delete(o.processes, pid)
 }
 
 // recordRange accepts a nil file, and the offset -1 with which preadv2 uses the descriptor's.
@@ -141,7 +161,9 @@ func (o *Observer) recordRange(file *openFile, pid int, start int64, length uint
 		return
 	}
 	start = min(start, max(0, file.size-1))
-	o.record(Read{Path: file.path, Start: start, End: start + int64(min(length, uint64(file.size-start))), PID: pid})
+	for _, path := range file.paths {
+		o.record(Read{Path: path, Start: start, End: start + int64(min(length, uint64(file.size-start))), PID: pid})
+	}
 }
 
 // recordTransfer accepts a nil file. Without offsetAddress, the call moves the descriptor's offset as read does.
@@ -151,19 +173,22 @@ func (o *Observer) recordTransfer(file *openFile, pid int, offsetAddress uint64)
 	}
 }
 
+// recordEverything takes each file for open too, since its cause may hide descriptors.
 func (o *Observer) recordEverything() {
-	if !o.isBlind {
-		o.isBlind = true
-		for path := range o.cursors {
-			o.record(Read{Path: path, End: math.MaxInt64})
+	for _, file := range o.files {
+		if file.isOpen = true; !o.isBlind {
+			for _, path := range file.paths {
+				o.record(Read{Path: path, End: math.MaxInt64})
+			}
 		}
 	}
+	o.isBlind = true
 }
 
 // recordProgress records what has been read since the offset was last seen, and returns the descriptor's cursor.
 // A descriptor that a process has merely inherited by fork has none, and leaves that to the process that has one.
 func (o *Observer) recordProgress(file *openFile, readerPID int) *cursor {
-	own, shared := o.findCursors(file)
+	own, shared := file.findCursors()
 	switch {
 	case own == nil && len(shared) > 0:
 		return nil
@@ -172,9 +197,15 @@ func (o *Observer) recordProgress(file *openFile, readerPID int) *cursor {
 	default:
 		readerPID = file.pid
 	}
-	o.recordRange(file, readerPID, own.start, uint64(max(0, file.offset-own.start)))
-	for _, c := range append(shared, own) {
-		c.start = file.offset
+	start, isAtOrigin := own.start, own.seek != nil && own.seek.origin == file.offset
+	if file.offset < start && !isAtOrigin {
+		start = 0 // The offset has not moved as expected, as after a seek that has failed.
+	}
+	o.recordRange(file, readerPID, start, uint64(max(0, file.offset-start)))
+	if mayPrecedeSeek := isAtOrigin && o.seeks[own.seek.threadID] == own.seek; !mayPrecedeSeek {
+		for _, c := range append(shared, own) {
+			c.start, c.seek = file.offset, nil
+		}
 	}
 	return own
 }
@@ -183,13 +214,13 @@ func (o *Observer) recordProgress(file *openFile, readerPID int) *cursor {
 func (o *Observer) releaseFile(file *openFile, readerPID int) {
 	if file != nil {
 		own := o.recordProgress(file, readerPID)
-		o.cursors[file.path] = slices.DeleteFunc(o.cursors[file.path], func(c *cursor) bool { return c == own })
+		file.removeCursors(func(c *cursor) bool { return c == own })
 	}
 }
 
 func (o *Observer) seekFile(file *openFile, target int64, whence int32) {
-	if own, shared := o.findCursors(file); own == nil && len(shared) > 0 {
-		o.addCursor(file, shared[0].start)
+	if own, shared := file.findCursors(); own == nil && len(shared) > 0 {
+		o.addCursor(file, shared[0].start).seek = shared[0].seek
 	}
 	own := o.recordProgress(file, file.pid)
 	switch whence {
@@ -206,65 +237,16 @@ func (o *Observer) seekFile(file *openFile, target int64, whence int32) {
 	if target > file.size || isAbsoluteSeekToEnd && target > 0 {
 		o.recordRange(file, file.pid, target, 1)
 	}
-	if _, shared := o.findCursors(file); target >= 0 {
+	if _, shared := file.findCursors(); target >= 0 {
+		o.seeks[file.threadID] = &seek{threadID: file.threadID, origin: file.offset}
 		for _, c := range append(shared, own) {
-			c.start = target
+			c.start, c.seek = target, o.seeks[file.threadID]
 		}
 	}
 }
 
 func (o *Observer) addCursor(file *openFile, start int64) *cursor {
 	added := &cursor{pid: file.pid, descriptor: file.descriptor, start: start}
-	o.cursors[file.path] = append(o.cursors[file.path], added)
-	if paths := o.pathsByPID[file.pid]; len(paths) == 0 || paths[len(paths)-1] != file.path {
-		o.pathsByPID[file.pid] = append(paths, file.path)
-	}
+	file.cursors, o.getProcess(file.pid).files[file.observedFile] = append(file.cursors, added), true
 	return added
-}
-
-// findCursors returns the descriptor's own cursor, and the others that share its offset. Without kcmp there are none.
-func (o *Observer) findCursors(file *openFile) (own *cursor, shared []*cursor) {
-	for _, c := range o.cursors[file.path] {
-		if c.pid == file.pid && c.descriptor == file.descriptor {
-			own = c
-			continue
-		}
-		order, _, errno := unix.RawSyscall6(unix.SYS_KCMP,
-			uintptr(file.threadID), uintptr(c.pid), kcmpFile, uintptr(file.descriptor), uintptr(c.descriptor), 0)
-		if order == 0 && errno == 0 {
-			shared = append(shared, c)
-		}
-	}
-	return own, shared
-}
-
-func (o *Observer) listFiles(pid, threadID int) (files []*openFile, _ error) {
-	entries, err := os.ReadDir("/proc/" + strconv.Itoa(threadID) + "/fd")
-	for _, entry := range entries {
-		descriptor, _ := strconv.Atoi(entry.Name())
-		if file := o.findFile(pid, threadID, descriptor); file != nil {
-			files = append(files, file)
-		}
-	}
-	return files, err
-}
-
-// findFile returns nil unless the descriptor is one of an observed file.
-func (o *Observer) findFile(pid, threadID, descriptor int) *openFile {
-	directory, name := "/proc/"+strconv.Itoa(threadID), strconv.Itoa(descriptor)
-	path, err := os.Readlink(directory + "/fd/" + name)
-	if errors.Is(err, fs.ErrPermission) {
-		o.recordEverything() // The process has made itself undumpable.
-	}
-	if _, isObserved := o.cursors[path]; !isObserved {
-		return nil
-	}
-	var stat unix.Stat_t
-	details, err := os.ReadFile(directory + "/fdinfo/" + name)
-	if err != nil || unix.Stat(directory+"/fd/"+name, &stat) != nil {
-		return nil // Another thread has closed it, and has stopped before that.
-	}
-	position, _, _ := strings.Cut(strings.TrimPrefix(string(details), "pos:\t"), "\n")
-	offset, _ := strconv.ParseInt(position, 10, 64)
-	return &openFile{pid: pid, threadID: threadID, descriptor: descriptor, path: path, offset: offset, size: stat.Size}
 }

@@ -343,7 +343,9 @@ type Request struct {
 	// input_name is a file of a row, which is neither stdin nor $MOBULA_INPUT_FILE.
 	IsRowInput bool `protobuf:"varint,490,opt,name=is_row_input,json=isRowInput,proto3" json:"is_row_input,omitempty"`
 	// The task's own NAME=VALUE pairs.
-	Variables     []string `protobuf:"bytes,491,rep,name=variables,proto3" json:"variables,omitempty"`
+	Variables []string `protobuf:"bytes,491,rep,name=variables,proto3" json:"variables,omitempty"`
+	// sources describes the files of a worker's task that are links to the node's.
+	Sources       []*FileSource `protobuf:"bytes,54,rep,name=sources,proto3" json:"sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +478,66 @@ func (x *Request) GetVariables() []string {
 	return nil
 }
 
+func (x *Request) GetSources() []*FileSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+type FileSource struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// source is the same for all links to one file, as long as that exists or is open.
+	Source        string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FileSource) Reset() {
+	*x = FileSource{}
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FileSource) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FileSource) ProtoMessage() {}
+
+func (x *FileSource) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FileSource.ProtoReflect.Descriptor instead.
+func (*FileSource) Descriptor() ([]byte, []int) {
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FileSource) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *FileSource) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 type Shell struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Command []byte                 `protobuf:"bytes,1,opt,name=command,proto3" json:"command,omitempty"`
@@ -487,7 +549,7 @@ type Shell struct {
 
 func (x *Shell) Reset() {
 	*x = Shell{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +561,7 @@ func (x *Shell) String() string {
 func (*Shell) ProtoMessage() {}
 
 func (x *Shell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[3]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +574,7 @@ func (x *Shell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shell.ProtoReflect.Descriptor instead.
 func (*Shell) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{3}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Shell) GetCommand() []byte {
@@ -533,7 +595,7 @@ type File struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Data  []byte                 `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
-	// Zero for the time at which the runner writes the file.
+	// It is zero in a reply.
 	ModifiedUnixMs int64 `protobuf:"varint,110,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -541,7 +603,7 @@ type File struct {
 
 func (x *File) Reset() {
 	*x = File{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +615,7 @@ func (x *File) String() string {
 func (*File) ProtoMessage() {}
 
 func (x *File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[4]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +628,7 @@ func (x *File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use File.ProtoReflect.Descriptor instead.
 func (*File) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{4}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *File) GetName() []byte {
@@ -638,7 +700,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +712,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[5]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +725,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{5}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Reply) GetStdout() []byte {
@@ -844,7 +906,7 @@ type FileReads struct {
 
 func (x *FileReads) Reset() {
 	*x = FileReads{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +918,7 @@ func (x *FileReads) String() string {
 func (*FileReads) ProtoMessage() {}
 
 func (x *FileReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[6]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +931,7 @@ func (x *FileReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReads.ProtoReflect.Descriptor instead.
 func (*FileReads) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{6}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FileReads) GetPath() []byte {
@@ -919,7 +981,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +993,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1006,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{7}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Failure) GetCode() string {
@@ -1008,7 +1070,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
 	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
 	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
-	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xff\x03\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xb5\x04\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -1025,7 +1087,12 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\tis_worker\x185 \x01(\bR\bisWorker\x12!\n" +
 	"\fis_row_input\x18\xea\x03 \x01(\bR\n" +
 	"isRowInput\x12\x1d\n" +
-	"\tvariables\x18\xeb\x03 \x03(\tR\tvariables\"F\n" +
+	"\tvariables\x18\xeb\x03 \x03(\tR\tvariables\x124\n" +
+	"\asources\x186 \x03(\v2\x1a.mobula.sandbox.FileSourceR\asources\"8\n" +
+	"\n" +
+	"FileSource\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\"F\n" +
 	"\x05Shell\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12#\n" +
 	"\rterminal_type\x18\x02 \x01(\fR\fterminalType\"X\n" +
@@ -1088,31 +1155,33 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP() []byte {
 	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescData
 }
 
-var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_goTypes = []any{
-	(*Root)(nil),      // 0: mobula.sandbox.Root
-	(*Setup)(nil),     // 1: mobula.sandbox.Setup
-	(*Request)(nil),   // 2: mobula.sandbox.Request
-	(*Shell)(nil),     // 3: mobula.sandbox.Shell
-	(*File)(nil),      // 4: mobula.sandbox.File
-	(*Reply)(nil),     // 5: mobula.sandbox.Reply
-	(*FileReads)(nil), // 6: mobula.sandbox.FileReads
-	(*Failure)(nil),   // 7: mobula.sandbox.Failure
+	(*Root)(nil),       // 0: mobula.sandbox.Root
+	(*Setup)(nil),      // 1: mobula.sandbox.Setup
+	(*Request)(nil),    // 2: mobula.sandbox.Request
+	(*FileSource)(nil), // 3: mobula.sandbox.FileSource
+	(*Shell)(nil),      // 4: mobula.sandbox.Shell
+	(*File)(nil),       // 5: mobula.sandbox.File
+	(*Reply)(nil),      // 6: mobula.sandbox.Reply
+	(*FileReads)(nil),  // 7: mobula.sandbox.FileReads
+	(*Failure)(nil),    // 8: mobula.sandbox.Failure
 }
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_depIdxs = []int32{
-	4, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
-	3, // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
+	5, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
+	4, // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
 	2, // 2: mobula.sandbox.Request.batch:type_name -> mobula.sandbox.Request
-	7, // 3: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
-	5, // 4: mobula.sandbox.Reply.batch:type_name -> mobula.sandbox.Reply
-	6, // 5: mobula.sandbox.Reply.reads:type_name -> mobula.sandbox.FileReads
-	6, // 6: mobula.sandbox.Reply.start_reads:type_name -> mobula.sandbox.FileReads
-	4, // 7: mobula.sandbox.Reply.files:type_name -> mobula.sandbox.File
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	3, // 3: mobula.sandbox.Request.sources:type_name -> mobula.sandbox.FileSource
+	8, // 4: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
+	6, // 5: mobula.sandbox.Reply.batch:type_name -> mobula.sandbox.Reply
+	7, // 6: mobula.sandbox.Reply.reads:type_name -> mobula.sandbox.FileReads
+	7, // 7: mobula.sandbox.Reply.start_reads:type_name -> mobula.sandbox.FileReads
+	5, // 8: mobula.sandbox.Reply.files:type_name -> mobula.sandbox.File
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_sandbox_sandboxpb_sandbox_proto_init() }
@@ -1126,7 +1195,7 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc), len(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
