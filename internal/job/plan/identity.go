@@ -33,7 +33,7 @@ func AppendInputName(buffer []byte, input Location) []byte {
 	return append(append(append(buffer, input.Bucket...), 0), input.Key...)
 }
 
-// GetMatchKey returns the name of the task with rowKey. That of a listing identifies it in any job; see GetReuseKey.
+// GetMatchKey returns the name of the task with rowKey. Across jobs, GetReuseKey identifies it.
 func GetMatchKey(stage uint32, rowKey []byte) []byte {
 	if stage > 0 {
 		return rowKey

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -103,12 +104,17 @@ func DescribeInput(rowKey []byte, row *jobpb.Row) string {
 	return ParseInputRowKey(rowKey).String()
 }
 
-// GetReuseKey returns what a task of stage 0 shares with the one task of another job whose result it may take.
+// IsRowDescription reports whether a result of DescribeInput is that of a row, and not the URL of an input.
+func IsRowDescription(description string) bool { return strings.Contains(description, variablesMarker) }
+
+// GetReuseKey returns what a task of stage 0 shares with the one task of another job that is the same task.
 func GetReuseKey(rowKey []byte, row *jobpb.Row) string {
-	if row == nil {
-		return string(GetMatchKey(0, rowKey))
-	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%d %s", row.Occurrence, DescribeRow(row)))
+	return ComputeTaskKey(DescribeInput(rowKey, row), row.GetOccurrence())
+}
+
+// ComputeTaskKey is GetReuseKey for a result of DescribeInput.
+func ComputeTaskKey(description string, occurrence uint64) string {
+	digest := sha256.Sum256(append(binary.BigEndian.AppendUint64(make([]byte, 0, 256), occurrence), description...))
 	return string(digest[:16])
 }
 

@@ -4,29 +4,31 @@ package publish
 // another job may have run it since. So the files that are still under the prefix say which jobs to consult.
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"sync"
 
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-const listingPageSize = 1000
-
 // earlierRun is another job with this job's prefix, or a tombstone without a prefix: see hasKnownPrefix.
+// Only a predecessor and an ancestor are known to have ended before this job began. Any other may be later, or running.
 type earlierRun struct {
 	plan *jobpb.Plan
-	// isPredecessor means that this job retries it. The other fields are then unset.
+	// isPredecessor means that it is a failed or cancelled job over the snapshot of this retry.
 	isPredecessor bool
-	// isRelated means that its chain of reused and retried jobs meets this job's.
-	isRelated bool
-	// hasSameMaps means that it has the leading maps of this job or of the reused one.
-	hasSameMaps bool
+	// isAncestor means that it is in this job's chain of reused and retried jobs.
+	isAncestor bool
+	// isRelated means that its own chain meets that one. isRevision means that they also meet without another step between.
+	isRelated, isRevision bool
+	// These two describe its successful tasks of stage 0, and are set after that stage. A removed job has neither.
+	hasOnlyCurrentInputs, hasDeletedInput bool
 }
 
 // hasKnownPrefix is false for the tombstone of a job without a prefix, and for any tombstone from before format version 4.
@@ -40,143 +42,168 @@ func (r *earlierRun) isPublishedKey(key string) bool {
 	return !strings.HasPrefix(key, jobplan.GetOutputRoot(r.plan))
 }
 
-// listEarlierRuns returns those that isSelected accepts of the reused job and the other writers of the prefix.
-func (p *Publisher) listEarlierRuns(
-	ctx context.Context, current *currentFiles, isSelected func(*earlierRun) bool,
-) (runs []*earlierRun, _ error) {
+// listEarlierRuns returns, by ID, the predecessors and those other writers of the prefix that are related or have the same maps.
+func (p *Publisher) listEarlierRuns(ctx context.Context, current *currentFiles) (runs map[string]*earlierRun, err error) {
 	writerIDs, err := p.listOtherWriters(ctx, current)
 	if err != nil {
 		return nil, err
 	}
-	writerIDs[p.plan.ReusedJobId] = true
-	err = p.retry(func() error {
-		runs = nil
-		reused, err := p.findRecord(ctx, p.plan.ReusedJobId)
-		if err != nil {
+	err = p.retry(func() (err error) {
+		runs = map[string]*earlierRun{}
+		if err := p.addWriters(ctx, runs, writerIDs); err != nil {
 			return err
 		}
-		rootIDs := map[string]string{}
-		ownRootID, err := p.findRootID(ctx, p.plan.ReusedJobId, rootIDs)
-		if err != nil {
-			return err
+		predecessors, err := p.listPredecessors(ctx)
+		for _, plan := range predecessors {
+			runs[plan.Id] = cmp.Or(runs[plan.Id], &earlierRun{plan: plan})
+			runs[plan.Id].isPredecessor = true
 		}
-		for id := range writerIDs {
-			record, err := p.findRecord(ctx, id)
-			if err != nil {
-				return err
-			}
-			mayHaveSamePrefix := record.GetRemoved() && len(record.Plan.Stages) == 0 && record.Plan.PublishBucket == nil
-			if !mayHaveSamePrefix && !p.hasSamePrefix(record.GetPlan()) {
-				continue
-			}
-			rootID, err := p.findRootID(ctx, id, rootIDs)
-			if err != nil {
-				return err
-			}
-			run := &earlierRun{plan: record.Plan, isRelated: rootID == ownRootID}
-			if digest := run.plan.MapDigest; len(digest) > 0 {
-				run.hasSameMaps = bytes.Equal(digest, p.plan.MapDigest) || bytes.Equal(digest, reused.GetPlan().GetMapDigest())
-			}
-			if isSelected(run) {
-				runs = append(runs, run)
-			}
-		}
-		return nil
+		return err
 	})
+	for id, run := range runs {
+		if err == nil && current.stage > 0 && writerIDs[id] {
+			err = p.compareInputs(ctx, current, run)
+		}
+	}
 	return runs, err
 }
 
-func (p *Publisher) hasSamePrefix(other *jobpb.Plan) bool {
-	return other.GetPublishBucket().GetId() == p.plan.PublishBucket.Id && other.PublishPrefix == p.plan.PublishPrefix
-}
-
-// findRootID returns the first job of the chain of reused and retried jobs that ends in id. rootIDs caches the results.
-func (p *Publisher) findRootID(ctx context.Context, id string, rootIDs map[string]string) (string, error) {
-	if rootID, isKnown := rootIDs[id]; isKnown {
-		return rootID, nil
-	}
-	rootIDs[id] = id
-	record, err := p.findRecord(ctx, id)
-	if parentID := cmp.Or(record.GetRetryOfId(), record.GetPlan().GetReusedJobId()); parentID != "" {
-		rootIDs[id], err = p.findRootID(ctx, parentID, rootIDs)
-	}
-	return rootIDs[id], err
-}
-
-// listOtherWriters returns the other jobs that have objects under the prefix which are none of this job's files.
+// listOtherWriters returns none without --reuse. Otherwise it returns the jobs that have objects under the prefix which
+// are none of this job's files, and with them the reused job, whose results list the files that it has reused in place.
 func (p *Publisher) listOtherWriters(ctx context.Context, current *currentFiles) (map[string]bool, error) {
+	if p.plan.ReusedJobId == "" {
+		return nil, nil
+	}
 	writerIDs := map[string]bool{}
 	var mutex sync.Mutex
 	err := p.visitOtherOutputs(ctx, current, func(_ FileLocation, stored *metadatapb.Object) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		writerIDs[stored.Attributes.Provenance.JobId] = true
+		writerIDs[stored.Attributes.Provenance.JobId], writerIDs[p.plan.ReusedJobId] = true, true
 		return nil
 	})
 	return writerIDs, err
 }
 
-// visitRemovedRunFiles calls visit concurrently for the published files of the removed jobs among runs that current
-// does not name. A removed job has no results, so the objects' provenance identifies its files. The call must follow
-// any scan of the runs' results, so that it covers a job whose results were deleted during that scan.
-func (p *Publisher) visitRemovedRunFiles(
-	ctx context.Context, current *currentFiles, runs []*earlierRun,
-	visit func(*earlierRun, FileLocation, *metadatapb.Object) error,
-) error {
-	removedRuns := map[string]*earlierRun{}
-	for _, run := range runs {
-		var record *jobpb.Record
-		if err := p.retry(func() (err error) { record, err = p.findRecord(ctx, run.plan.Id); return err }); err != nil {
+func (p *Publisher) addWriters(ctx context.Context, runs map[string]*earlierRun, writerIDs map[string]bool) error {
+	if len(writerIDs) == 0 {
+		return nil
+	}
+	chains := map[string]*reuseChain{}
+	own, err := p.findChain(ctx, p.plan.Id, chains)
+	if err != nil {
+		return err
+	}
+	for id := range writerIDs {
+		if chain := chains[id]; chain != nil {
+			runs[id] = &earlierRun{isAncestor: true}
+		}
+	}
+	for id := range writerIDs {
+		chain, err := p.findChain(ctx, id, chains)
+		if err != nil {
 			return err
 		}
-		if record.GetRemoved() {
-			removedRuns[run.plan.Id] = run
+		run := cmp.Or(runs[id], &earlierRun{})
+		run.plan, run.isRelated, run.isRevision = chain.plan, chain.rootID == own.rootID, chain.stepID == own.stepID
+		runs[id] = run
+		if !p.mayHaveSamePrefix(run.plan) || !run.isRelated && !jobplan.IsSameAnalysis(run.plan, p.plan, 0) {
+			delete(runs, id)
 		}
 	}
-	if len(removedRuns) == 0 {
+	return nil
+}
+
+func (p *Publisher) mayHaveSamePrefix(other *jobpb.Plan) bool {
+	if other.GetPublishBucket() == nil {
+		return other != nil && len(other.Stages) == 0
+	}
+	return other.PublishBucket.Id == p.plan.PublishBucket.Id && other.PublishPrefix == p.plan.PublishPrefix
+}
+
+// reuseChain describes the chain of reused and retried jobs that ends in the job with plan, which is nil if that is absent.
+type reuseChain struct {
+	plan *jobpb.Plan
+	// rootID is the first job. stepID is the last one that has other maps than its parent and no --overwrite, or the first.
+	rootID, stepID string
+}
+
+// findChain adds job id and its ancestors to chains.
+func (p *Publisher) findChain(ctx context.Context, id string, chains map[string]*reuseChain) (*reuseChain, error) {
+	if chain := chains[id]; chain != nil {
+		return chain, nil
+	}
+	record, err := p.findRecord(ctx, id)
+	chain := &reuseChain{record.GetPlan(), id, id}
+	chains[id] = chain
+	parentID := cmp.Or(record.GetRetryOfId(), chain.plan.GetReusedJobId())
+	if parentID == "" {
+		return chain, err
+	}
+	parent, err := p.findChain(ctx, parentID, chains)
+	if err != nil {
+		return nil, err
+	}
+	hasUnknownMaps := len(parent.plan.GetMapDigest()) == 0
+	if chain.rootID = parent.rootID; chain.plan.Overwrites || hasUnknownMaps || jobplan.IsSameAnalysis(parent.plan, chain.plan, 0) {
+		chain.stepID = parent.stepID
+	}
+	return chain, nil
+}
+
+// compareInputs sets run.hasOnlyCurrentInputs and run.hasDeletedInput.
+func (p *Publisher) compareInputs(ctx context.Context, current *currentFiles, run *earlierRun) error {
+	if len(run.plan.Stages) == 0 {
 		return nil
 	}
-	return p.visitOtherOutputs(ctx, current, func(location FileLocation, stored *metadatapb.Object) error {
-		if run := removedRuns[stored.Attributes.Provenance.JobId]; run != nil && run.isPublishedKey(location.Key) {
-			return visit(run, location, stored)
+	lacksInput := false
+	err := p.visitResults(ctx, run.plan, 0, func(publications []*Publication, _ bool) (err error) {
+		for _, publication := range publications {
+			if !current.hasSucceeded[0][publication.getTaskKey()] {
+				if lacksInput = true; err == nil && !run.hasDeletedInput && jobplan.HasGroups(p.plan, current.stage) {
+					run.hasDeletedInput, err = p.isInputDeleted(ctx, publication.getTaskName())
+				}
+			}
 		}
-		return nil
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return p.retry(func() error {
+		// A removal deletes the results, also during their scan.
+		record, err := p.findRecord(ctx, run.plan.Id)
+		run.hasOnlyCurrentInputs = !lacksInput && record != nil && !record.Removed
+		return err
 	})
 }
 
-// visitOtherOutputs calls visit concurrently for the other jobs' objects under the prefix that current does not name.
-// A cancellation ends the listing, since the prefix may be large, and the next such job finds the rest.
-func (p *Publisher) visitOtherOutputs(
-	ctx context.Context, current *currentFiles, visit func(FileLocation, *metadatapb.Object) error,
-) error {
-	visitFile := func(file *targetFile) error {
-		stored, err := findObject(ctx, p.objects, file.FileLocation)
-		if origin := stored.GetAttributes().GetProvenance(); origin.GetJobId() != "" && origin.JobId != p.plan.Id {
-			return visit(file.FileLocation, stored)
-		}
-		return err
+// findRecord returns nil if the job does not exist.
+func (p *Publisher) findRecord(ctx context.Context, id string) (*jobpb.Record, error) {
+	record, err := job.GetRecord(ctx, p.objects.Metadata, id)
+	if errors.Is(err, metadata.ErrNoSuchJob) {
+		return nil, nil
 	}
-	for options := (metadata.ListOptions{Prefix: p.plan.PublishPrefix, Limit: listingPageSize}); ; {
-		var listing *metadata.Listing
-		var record *jobpb.Record
-		err := p.retry(func() (err error) {
-			if record, err = p.findRecord(ctx, p.plan.Id); err == nil {
-				listing, err = p.objects.ListObjects(ctx, p.plan.PublishBucket, options)
-			}
-			return err
-		})
+	return record, err
+}
+
+// listPredecessors returns none if another job over the snapshot is running or has succeeded, because it may have
+// reused their files in place. Only a retry that format version 2 started can have such a sibling; see checkFileUsers.
+func (p *Publisher) listPredecessors(ctx context.Context) (predecessors []*jobpb.Plan, _ error) {
+	if p.pinOwnerID == "" {
+		return nil, nil
+	}
+	for ids := []string{p.pinOwnerID}; len(ids) > 0; ids = ids[1:] {
+		record, err := p.findRecord(ctx, ids[0])
 		if err != nil {
-			return ignoreDeletedBucket(err)
+			return nil, err
 		}
-		var others []*targetFile
-		for _, stored := range listing.Objects {
-			if !current.hasName[strings.TrimPrefix(stored.Key, p.plan.PublishPrefix)] {
-				others = append(others, &targetFile{FileLocation: FileLocation{p.plan.PublishBucket, stored.Key}})
-			}
+		if state := record.GetState(); hasEndedWithoutSuccess(record) {
+			predecessors = append(predecessors, record.Plan)
+		} else if ids[0] != p.plan.Id && (state == jobpb.State_STATE_RUNNING || state == jobpb.State_STATE_SUCCEEDED) {
+			return nil, nil
 		}
-		if err := p.visitFiles(ctx, others, visitFile); err != nil || !listing.Truncated || record.GetCancelRequested() {
-			return ignoreDeletedBucket(err)
-		}
-		options.StartAfter = listing.NextStartAfter
+		ids = append(ids, record.GetPinUserIds()...)
 	}
+	return predecessors, nil
 }

@@ -54,8 +54,12 @@ type Publisher struct {
 	reusedKeys map[string]bool
 	// heldSince is when a snapshot first refused a reservation. It is zero after a batch that none has refused.
 	heldSince time.Time
-	// staleNames has the files of earlier runs that this job may not delete, for DescribeStaleFiles.
-	staleNames map[string]bool
+	// staleWriterIDs has the jobs of the files that DescribeStaleFiles must report, by name.
+	staleWriterIDs map[string]string
+
+	// ResolveEarlierFiles sets these two for DescribeStaleFiles. interruption wraps errInterrupted.
+	current      *currentFiles
+	interruption error
 }
 
 // NewPublisher returns the Publisher of the scheduler that has claimed record.
@@ -63,7 +67,7 @@ func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(requ
 	p := &Publisher{
 		objects: objects, plan: record.Plan, epoch: record.Epoch, pinOwnerID: record.PinOwnerId, retry: retry,
 		requests:   semaphore.NewWeighted(maxConcurrentRequestCount),
-		lockedKeys: map[string]bool{}, reusedKeys: map[string]bool{}, staleNames: map[string]bool{},
+		lockedKeys: map[string]bool{}, reusedKeys: map[string]bool{}, staleWriterIDs: map[string]string{},
 	}
 	p.reservations = newRoundCombiner(maxReservationRoundCount, p.reserveRound)
 	p.links = newRoundCombiner(maxLinkRoundCount, p.linkRound)
@@ -147,7 +151,15 @@ func newPublication(plan *jobpb.Plan, stage uint32, rowKey []byte, result *jobpb
 	return publication
 }
 
-// getTaskName identifies the task within its stage, in any job.
+// getTaskKey identifies the task within its stage, in any job.
+func (p *Publication) getTaskKey() string {
+	if p.stage == 0 {
+		return jobplan.GetReuseKey(p.rowKey, p.row)
+	}
+	return p.getTaskName()
+}
+
+// getTaskName describes the task in a provenance. Identical rows have one name.
 func (p *Publication) getTaskName() string {
 	switch {
 	case p.stage == 0:

@@ -25,11 +25,22 @@ func (p *Publication) describeSiblings() {
 	}
 	windowSize := min(len(p.files), maxSiblingCount+1)
 	if windowSize < len(p.files) {
-		taskHash = checksum.Compute(fmt.Append(nil, jobplan.GetLastPhase(p.plan, p.stage), p.getTaskName()))
+		taskHash = p.computeTaskHash()
 	}
 	for index, file := range p.files {
 		start := min(max(0, index-maxSiblingCount/2), len(p.files)-windowSize)
 		others := slices.Concat(keyHashes[start:index], keyHashes[index+1:start+windowSize])
 		file.siblings = &metadatapb.Siblings{AttemptHash: attemptHash, KeyHashes: others, TaskHash: taskHash}
 	}
+}
+
+// computeTaskHash is equal in two jobs whose tasks run the same commands on the same input, or for a reducer on the same
+// INPUT arguments.
+func (p *Publication) computeTaskHash() uint64 {
+	var argumentDigest uint64
+	if digests := p.plan.DestinationDigests; p.stage > 0 && len(digests) > 0 {
+		argumentDigest = digests[len(digests)-1]
+	}
+	stageDigests := jobplan.ListStageDigests(p.plan)[:p.stage+1]
+	return checksum.Compute(fmt.Appendf(nil, "%x %x %x %q", p.plan.MapDigest, stageDigests, argumentDigest, p.getTaskKey()))
 }

@@ -1,79 +1,99 @@
 package publish
 
-// The files of a row that a table no longer has may be irreplaceable, so no job deletes them. But a later step would
-// take them for part of the cohort. See journal/bugs/n354-output-links-and-stale-files.md.
+// A file that is not provably replaced may be irreplaceable, so no job deletes it. But a later step would take it for
+// part of the cohort, so the job fails. See journal/deletions-by-jobs.md.
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/object"
 )
 
 const maxListedStaleFileCount = 10
 
-// DescribeStaleFiles follows the last stage. It returns the job's error if its prefix has files of its earlier runs
-// that it lacks: any such file if it has a table and --reuse, and otherwise those that DeleteReplacedFiles had to keep.
+// recordIfStale takes a file that stays.
+func (p *Publisher) recordIfStale(ctx context.Context, current *currentFiles, file *earlierFile) error {
+	isStale, err := p.isStale(ctx, current, file)
+	if isStale {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.staleWriterIDs[strings.TrimPrefix(file.Key, p.plan.PublishPrefix)] = file.stored.Attributes.Provenance.JobId
+	}
+	return err
+}
+
+// isStale reports whether file is from another run of one of this job's tasks, or from a task that the cohort has lost.
+// The files of another reduce command, of another step, and of an input that merely is not selected stand beside this job's.
+func (p *Publisher) isStale(ctx context.Context, current *currentFiles, file *earlierFile) (bool, error) {
+	run, stage := file.run, current.stage
+	hasSameTasks := stage == 0 || !run.hasKnownPrefix() || jobplan.HasSameStage(run.plan, p.plan, stage)
+	switch {
+	case file.hasSucceededAgain(current) && (file.isTaskExact || stage > 0 || !run.isRelated):
+		return hasSameTasks && (run.isRevision || p.plan.Overwrites && jobplan.IsSameAnalysis(run.plan, p.plan, stage)), nil
+	case !run.isRelated || !hasSameTasks && !jobplan.HasSameGrouping(run.plan, p.plan, stage):
+		return false, nil
+	case p.plan.Table != nil:
+		return true, nil
+	case stage > 0:
+		return run.hasDeletedInput, nil
+	}
+	return p.isInputDeleted(ctx, file.stored.Attributes.Provenance.InputUrl)
+}
+
+// isInputDeleted takes a result of jobplan.DescribeInput. It is false for a row.
+func (p *Publisher) isInputDeleted(ctx context.Context, description string) (bool, error) {
+	if jobplan.IsRowDescription(description) {
+		return false, nil
+	}
+	bucketName, key, _ := strings.Cut(strings.TrimPrefix(description, "s3://"), "/")
+	var stored *metadatapb.Object
+	bucket, err := p.objects.ResolveBucket(ctx, bucketName)
+	if err == nil {
+		stored, err = findObject(ctx, p.objects, FileLocation{bucket, key})
+	}
+	if errors.Is(err, object.ErrNoSuchBucket) || shuffle.IsBucketDeleted(err) {
+		return true, nil
+	}
+	return stored == nil && err == nil, err
+}
+
+// DescribeStaleFiles follows the last stage. If all tasks have succeeded, it returns the job's error for the files that
+// ResolveEarlierFiles has recorded, or could not examine.
 func (p *Publisher) DescribeStaleFiles(ctx context.Context) (string, error) {
-	checksAllFiles := p.plan.PublishBucket != nil && p.plan.Table != nil && p.plan.ReusedJobId != ""
-	if !checksAllFiles && len(p.staleNames) == 0 {
+	if p.current == nil || p.current.hasFailure {
 		return "", nil
 	}
-	current, err := p.listCurrentFiles(ctx, uint32(len(p.plan.Stages)-1))
-	if err != nil || current.hasFailure {
-		return "", err
-	}
-	if checksAllFiles {
-		if err := p.findStaleFiles(ctx, current); err != nil {
-			return "", err
+	var files []*targetFile
+	for name := range p.staleWriterIDs {
+		if !p.current.hasName[name] {
+			files = append(files, &targetFile{FileLocation: FileLocation{p.plan.PublishBucket, p.plan.PublishPrefix + name}})
 		}
 	}
 	var urls []string
-	for _, name := range slices.Sorted(maps.Keys(p.staleNames)) {
-		if !current.hasName[name] {
-			urls = append(urls, FileLocation{p.plan.PublishBucket, p.plan.PublishPrefix + name}.String())
+	// The later stages may have taken hours.
+	err := p.visitObjects(ctx, files, func(file *targetFile, stored *metadatapb.Object) error {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if stored.GetAttributes().GetProvenance().GetJobId() == p.staleWriterIDs[strings.TrimPrefix(file.Key, p.plan.PublishPrefix)] {
+			urls = append(urls, file.FileLocation.String())
 		}
-	}
-	return formatStaleFiles(urls, p.plan.Id), nil
-}
-
-func (p *Publisher) addStaleFile(location FileLocation) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.staleNames[strings.TrimPrefix(location.Key, p.plan.PublishPrefix)] = true
-}
-
-// findStaleFiles calls addStaleFile for each file of a related run that current does not name.
-func (p *Publisher) findStaleFiles(ctx context.Context, current *currentFiles) error {
-	runs, err := p.listEarlierRuns(ctx, current, func(run *earlierRun) bool { return run.isRelated })
-	if err != nil {
-		return err
-	}
-	checkFile := func(file *targetFile) error {
-		stored, err := findObject(ctx, p.objects, file.FileLocation)
-		if file.isPublishedAs(stored) {
-			p.addStaleFile(file.FileLocation)
-		}
-		return ignoreDeletedBucket(err)
-	}
-	for _, run := range runs {
-		for stage := range uint32(len(run.plan.Stages)) {
-			err := p.visitResults(ctx, run.plan, stage, func(publications []*Publication, _ bool) error {
-				isCurrent := func(file *targetFile) bool { return current.hasName[file.Name] }
-				return p.visitFiles(ctx, slices.DeleteFunc(listFiles(publications), isCurrent), checkFile)
-			})
-			if err != nil {
-				return err
-			}
-		}
-	}
-	return p.visitRemovedRunFiles(ctx, current, runs, func(_ *earlierRun, location FileLocation, _ *metadatapb.Object) error {
-		p.addStaleFile(location)
 		return nil
 	})
+	if err == nil {
+		err = p.interruption
+	}
+	if errors.Is(err, errInterrupted) {
+		return fmt.Sprintf("all tasks succeeded, but %v; repeat the job with --reuse %s", err, p.plan.Id), nil
+	}
+	slices.Sort(urls)
+	return formatStaleFiles(urls, p.plan.Id), ignoreDeletedBucket(err)
 }
 
 func formatStaleFiles(urls []string, jobID string) string {
@@ -84,7 +104,7 @@ func formatStaleFiles(urls []string, jobID string) string {
 	if len(urls) > maxListedStaleFileCount {
 		list += fmt.Sprintf(" and %d more", len(urls)-maxListedStaleFileCount)
 	}
-	return fmt.Sprintf("all tasks succeeded, but the --publish prefix also has files of earlier runs that no task of "+
-		"this job wrote: %s; delete or move them, restore their rows, or publish to another prefix, and repeat the job "+
-		"with --reuse %s", list, jobID)
+	return fmt.Sprintf("all tasks succeeded, but the --publish prefix also has files of other runs that no task of "+
+		"this job wrote: %s; delete or move them, restore their rows or inputs, or publish to another prefix, and repeat "+
+		"the job with --reuse %s; if they belong there, omit --reuse", list, jobID)
 }

@@ -178,7 +178,7 @@ func (r *runner) runStages() error {
 		if counts[stage], err = queryLoop(r, func() stageCounts { return r.machine.counts }); err != nil {
 			return err
 		}
-		if err := r.publisher.DeleteReplacedFiles(r.ctx, stage); errors.Is(err, metadata.ErrJobRevision) {
+		if err := r.publisher.ResolveEarlierFiles(r.ctx, stage); errors.Is(err, metadata.ErrJobRevision) {
 			return errSuperseded
 		} else if err != nil {
 			return err

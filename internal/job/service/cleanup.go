@@ -110,11 +110,12 @@ func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 // getTombstonePlan returns the provenance of plan, and the fields by which package publish finds its files.
 func getTombstonePlan(plan *jobpb.Plan) *jobpb.Plan {
 	kept := getProvenancePlan(plan)
-	kept.ReusedJobId = plan.ReusedJobId
+	kept.ReusedJobId, kept.Overwrites = plan.ReusedJobId, plan.Overwrites
 	if plan.PublishBucket != nil {
 		kept.PublishBucket = &clusterpb.Bucket{Id: plan.PublishBucket.Id}
 		kept.PublishPrefix, kept.OutputPrefix = plan.PublishPrefix, plan.OutputPrefix
 		kept.MapDigest, kept.StageDigests = plan.MapDigest, jobplan.ListStageDigests(plan)
+		kept.JoinsBytes, kept.JoinsText = plan.JoinsBytes, plan.JoinsText
 	}
 	return kept
 }

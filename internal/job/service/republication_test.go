@@ -34,12 +34,16 @@ func TestReuseWithOverwriteDeletesTheFilesThatAnInputNoLongerWrites(t *testing.T
 	spec.Inputs = allInputs
 	subsetID := spec.Reuse
 	runAgain(map[string]string{"in/c": "c4\n"}, api.JobSucceeded, "a2 c4 edited moved")
-	// The last run is not the reused one. Another step's files of the same input stay.
+	// The last run is not the reused one, so it might be the later one. Another step's files of the same input stay.
 	otherStep := f.newPublishingSpec(mapPhase(`: >"$MOBULA_OUTPUT_DIR/c.stats"`))
 	otherStep.Inputs = []string{f.getURL("in/c")}
 	f.runToEnd(otherStep, api.JobSucceeded)
 	spec.Reuse = subsetID
-	runAgain(map[string]string{"in/c": "c2\n"}, api.JobSucceeded, "a2 c.stats c2 edited moved")
+	f.putObjects(map[string]string{"in/c": "c2\n"})
+	spec.Reuse = f.requireStaleFiles(spec, "c4")
+	require.Equal(t, "a2 c.stats c2 c4 edited moved", f.listPublishedNames())
+	require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, "published/c4", nil))
+	runAgain(nil, api.JobSucceeded, "a2 c.stats c2 edited moved")
 	// Files under another prefix are no duplicates.
 	spec.Publish = f.getURL("other/")
 	runAgain(map[string]string{"in/c": "c3\n"}, api.JobSucceeded, "a2 c.stats c2 edited moved")
@@ -51,6 +55,13 @@ func (f *fixture) runToError(spec api.JobSpec) *api.JobStatus {
 	require.Equal(f, api.JobFailed, status.State)
 	require.NotEmpty(f, status.Error)
 	return status
+}
+
+// requireStaleFiles returns the ID of a job whose error must name exactly these published files.
+func (f *fixture) requireStaleFiles(spec api.JobSpec, names ...string) string {
+	status, prefix := f.runToError(spec), f.getURL("published/")
+	require.Contains(f, status.Error, ": "+prefix+strings.Join(names, ", "+prefix)+";")
+	return status.ID
 }
 
 func (f *fixture) listPublishedNames() string {
@@ -269,16 +280,16 @@ func TestReuseDeletesTheReplacedFilesOfARemovedJob(t *testing.T) {
 	require.NoError(t, f.objects.DeleteObject(t.Context(), f.bucket, "in/absent", nil))
 	f.putObjects(map[string]string{"in/a": "new\n", "published/edited": "1\n"})
 	spec.Inputs, spec.Overwrite, spec.Output = allInputs, true, f.getURL("stdout/")
-	f.runToEnd(spec, api.JobSucceeded)
+	f.requireStaleFiles(spec, "absent", "unrelated")
 	require.Equal(t, stdoutKeys, f.listKeys(f.bucket, "published/stdout/"))
-	require.Regexp(t, `^absent b edited nested/a new stats( stdout/\S+)+$`, f.listPublishedNames())
+	require.Regexp(t, `^absent b edited nested/a new stats( stdout/\S+)+ unrelated$`, f.listPublishedNames())
 }
 
-func TestReuseDeletesTheReplacedFilesOfARemovedJobsReducers(t *testing.T) {
+func TestReuseNamesTheFilesOfAReducerThatMayHaveHadMoreInputs(t *testing.T) {
 	t.Parallel()
 	running := startCluster(t, 1)
 	const writeNames = `for name in $(cat); do echo 1 >"$MOBULA_OUTPUT_DIR/$name"; done`
-	for pattern, expectedNames := range map[string]string{"": "a2 second", "in/(.)": "a2 b1 seconda secondb"} {
+	for pattern, staleNames := range map[string][]string{"": {"a1", "b1"}, "in/(.)": {"a1"}} {
 		f := newFixture(t, running)
 		spec := f.newPublishingSpec(mapPhase("cat"), api.Phase{Type: api.Reduce, Command: writeNames, GroupByKey: pattern})
 		runAgain := func() string {
@@ -292,13 +303,14 @@ func TestReuseDeletesTheReplacedFilesOfARemovedJobsReducers(t *testing.T) {
 		removedIDs = append(removedIDs, runAgain())
 		spec.Phases[1].Command = "cat"
 		runAgain()
+		f.putObjects(map[string]string{"in/a": "a2\n"})
+		spec.Phases[1].Command, spec.Inputs = writeNames, []string{f.getURL("in/a")}
+		f.requireStaleFiles(spec, staleNames...)
 		for _, id := range removedIDs {
 			f.removeToTombstone(id)
 		}
-		f.putObjects(map[string]string{"in/a": "a2\n"})
-		spec.Phases[1].Command, spec.Inputs = writeNames, []string{f.getURL("in/a")}
-		runAgain()
-		require.Equal(t, expectedNames, f.listPublishedNames())
+		f.requireStaleFiles(spec, staleNames...)
+		require.Contains(t, f.listPublishedNames(), "a1 a2 b1 second")
 	}
 }
 

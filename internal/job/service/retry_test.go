@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/testenv"
@@ -85,7 +86,7 @@ func TestReusedOutputIsReadWhereItsCopiesHaveMoved(t *testing.T) {
 	reusable, err := service.ListReusableOutputs(t.Context(), f.objects.Metadata, &jobpb.Record{Plan: f.getRecord(status.ID).Plan, RetryOfId: status.ID})
 	require.NoError(t, err)
 	var reused jobpb.ReusedOutput
-	require.NoError(t, reused.UnmarshalVT(reusable[f.bucket.Name+"\x00in/000"]))
+	require.NoError(t, reused.UnmarshalVT(reusable[jobplan.ComputeTaskKey(f.getURL("in/000"), 0)]))
 	for _, stored := range reused.Blob.Copies {
 		stored.Node++
 	}

@@ -1,7 +1,6 @@
 package service
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -61,7 +60,7 @@ func computeMapDigest(plan *jobpb.Plan) []byte {
 
 // canReuseResults reports whether plan's leading maps would succeed wherever those of previous have, with the same result.
 func canReuseResults(previous, plan *jobpb.Plan) bool {
-	return bytes.Equal(previous.MapDigest, plan.MapDigest) && (plan.AllowDamagedInputs || !previous.AllowDamagedInputs)
+	return jobplan.IsSameAnalysis(previous, plan, 0) && (plan.AllowDamagedInputs || !previous.AllowDamagedInputs)
 }
 
 // authorizeReuse checks that the user may see the reused job, and read its outputs.
