@@ -112,7 +112,7 @@ func runShell(e *sandbox.Execution) (*sandboxpb.Failure, error) {
 	if err != nil || exits[0].Status == 0 {
 		return nil, err
 	}
-	return describeExit(e, exits[0]), nil
+	return describeExit(exits[0]), nil
 }
 
 func (x *executor) describeMissingBash(e *sandbox.Execution) *sandboxpb.Failure {
@@ -129,8 +129,8 @@ func (x *executor) findFailure(e *sandbox.Execution, exits []sandbox.Exit, isBas
 	for _, exit := range exits {
 		if isBash {
 			bash = exit
-		} else if failure == nil && !shell.StagePassed(exit.Name, exit.Status) {
-			failure = describeExit(e, exit)
+		} else if failure == nil && !x.command.StagePassed(exit.Index, exit.Name, exit.Status) {
+			failure = describeExit(exit)
 		}
 	}
 	if x.checker == nil {
@@ -141,19 +141,16 @@ func (x *executor) findFailure(e *sandbox.Execution, exits []sandbox.Exit, isBas
 		deadline = time.Time{} // The outcome needs no file to be decoded.
 	}
 	if observed := x.checker.Finish(deadline, bash.Status); failure == nil && observed != nil {
-		return describeFailure(e, *observed, bash.ExecuteError)
+		return describeFailure(*observed, bash.ExecuteError)
 	}
 	return failure
 }
 
-func describeExit(e *sandbox.Execution, exit sandbox.Exit) *sandboxpb.Failure {
-	return describeFailure(e, shell.StageFailure{Program: exit.Name, Index: exit.Index, StageCount: exit.Count, Status: exit.Status}, exit.ExecuteError)
+func describeExit(exit sandbox.Exit) *sandboxpb.Failure {
+	return describeFailure(shell.StageFailure{Program: exit.Name, Index: exit.Index, StageCount: exit.Count, Status: exit.Status}, exit.ExecuteError)
 }
 
-func describeFailure(e *sandbox.Execution, failed shell.StageFailure, executeError unix.Errno) *sandboxpb.Failure {
-	if failed.Status == taskenv.SignalStatusBase+int(unix.SIGXFSZ) {
-		return e.NewDiskFailure()
-	}
+func describeFailure(failed shell.StageFailure, executeError unix.Errno) *sandboxpb.Failure {
 	message := failed.String()
 	if executeError != 0 {
 		message += ": cannot execute: " + executeError.Error()
@@ -180,7 +177,7 @@ func (o observer) HasFailed() bool { return o.Poll() != nil }
 
 func (o observer) FinishTask(e *sandbox.Execution) *sandboxpb.Failure {
 	if failed := o.Checker.FinishTask(e.GetDeadline()); failed != nil {
-		return describeFailure(e, *failed, 0)
+		return describeFailure(*failed, 0)
 	}
 	return nil
 }

@@ -21,6 +21,9 @@ const (
 	// sortBufferDivisor sizes GNU sort's buffer, so that several sorts in one pipeline fit in the memory limit.
 	sortBufferDivisor = 4
 
+	// noResourceLimit is RLIM_INFINITY as a signed value.
+	noResourceLimit = -1
+
 	ioPriorityWhoProcess = 1
 	ioPriorityIdle       = 3 << 13
 	taskNiceValue        = 19
@@ -62,7 +65,8 @@ func confineThread(setup *sandboxpb.Setup, hasCgroups bool) error {
 		lowerLimit(unix.RLIMIT_NICE, 0),
 		lowerLimit(unix.RLIMIT_RTPRIO, 0),
 		lowerLimit(unix.RLIMIT_NPROC, hardThreadLimit),
-		lowerLimit(unix.RLIMIT_FSIZE, getBackstop(setup.DiskLimitBytes)),
+		// A file's size is no use of the disk, so only the node's hard limit stays.
+		lowerLimit(unix.RLIMIT_FSIZE, noResourceLimit),
 		// Linux ignores RLIMIT_RSS, but GNU sort reads it.
 		lowerLimit(unix.RLIMIT_RSS, setup.MemoryLimitBytes/sortBufferDivisor),
 		unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0),

@@ -26,6 +26,10 @@ func TestCrashFailsTheTaskAtAnyDepth(t *testing.T) {
 			"./hide.sh; sh -c 'exit 2' || true", "./hide.sh || exit 1", "./hide.sh | { cat; false; } || true", "./hide.sh; set +e; sh -c :",
 			"if sh -c './crash | grep -q X'; then :; else echo 1; fi", "set +e; sh -c :; set -e; ./hide.sh", "(set +e; sh -c :); ./hide.sh",
 			"f() { local -; set +e; sh -c :; }; f; ./hide.sh; f", "./hide.sh; cd absent || true", "{ ./hide.sh; sh -c 'exit 2'; } || true",
+			// Nor does that of a stage which has started no process.
+			"./hide.sh; $HOOK || true", "./hide.sh; eval : || true", "./hide.sh; . /dev/null || :", "eval 'f() { :; }'; ./hide.sh; f || true",
+			"shopt -s lastpipe; ./hide.sh >f | $HOOK || true; cat f", "shopt -s expand_aliases\nalias hook=:\n./hide.sh; hook || true",
+			"f() { ./hide.sh; $HOOK || true; }; export -f f; bash -c f", "./hide.sh XFSZ", "./hide.sh XCPU",
 		} {
 			for range 3 { // Later runs may take a fast path.
 				s.requireTaskOutput(newTask(command, []byte("line\n")), "1\n")
@@ -46,6 +50,7 @@ func TestTestedCrashPasses(t *testing.T) {
 		"sh -c './crash || exit 1' || echo 0", "bash -o pipefail hide.sh >f || echo 0", "./hide.sh || true", "x=$(./hide.sh) || :; echo $x", "C=./crash; $C || echo 0",
 		"set +e; ./hide.sh", "set +e; ./crash | wc -l; set -e", "set +e; source ./hide.sh", "set +e; echo $(./hide.sh)", "set +e; ./hide.sh <&0 & kill -0 $$",
 		"./crash <&0 & kill -0 $$; wait $! || echo 0", "./crash <&0 & kill -0 $$; set +e; wait; echo 0", "f() { ./crash || echo 0; }; export -f f; bash -c f",
+		"eval ./crash || echo 0", "eval 'f() { ./hide.sh; }'; f || true", "shopt -s lastpipe; cat | ./crash || echo 0",
 		// Other signals are the script's own matter.
 		"./hide.sh TERM", "./hide.sh KILL",
 	} {
@@ -70,6 +75,21 @@ func TestCrashOfAPersistentProgramFailsAnInterpretedScript(t *testing.T) {
 	_, failure := s.runTask(newTask(command, []byte("crash\n")))
 	require.NotNil(t, failure)
 	require.Contains(t, failure.Message, "perl crashed (signal: aborted)")
+}
+
+func TestFileSizeAloneExceedsNoLimit(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Limits: Limits{DiskBytes: 1 << 20}})
+	s.requireOutput("sh -c 'truncate -s 1G f /dev/shm/f; echo a | tee -a f >>/dev/shm/f; stat -c %s f /dev/shm/f'", "1073741826\n1073741826\n")
+}
+
+func TestLaunchedGrepPassesInAPlainPipeline(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	for range 4 {
+		s.requireOutput("timeout 100 grep X | env A=1 grep -c X", "0\n")
+	}
+	s.requireFailure("timeout 100 cat grep | grep X", api.NonZeroExit, "timeout (stage 1 of 2)")
 }
 
 func TestCrashFailsInit(t *testing.T) {

@@ -157,6 +157,8 @@ func TestCommandThatTestsTheDamageKeepsItsOutcome(t *testing.T) {
 		"(exec zcat >f) || echo damaged", "zcat <&0 >f & kill -0 $$; wait $! || echo damaged",
 		"samtools view >f || echo damaged", "x=$(cat | samtools view) || echo damaged", "f() { samtools view >out; }; f || echo damaged",
 		"f() { samtools view >out || echo damaged; }; export -f f; bash -c f", "gzip -t || { samtools view -H /input/a >f; echo damaged; }",
+		"cat | tee copy | timeout 100 samtools view >f || echo damaged", "sh -c 'cat | samtools view >f' || echo damaged",
+		"cat | { mkdir d; samtools view >f || echo damaged; }", "sh -c 'cat | timeout 100 gzip -t || echo damaged'",
 		"sh -c 'samtools quickcheck /input/a || echo damaged'", "sh -c 'bgzip -t || echo damaged'", "bgzip -t && echo intact; echo damaged",
 	} {
 		s.requireTaskOutput(newNamedTask(command, "a", bam[:len(bam)-100]), "damaged\n")
@@ -174,6 +176,10 @@ func TestUnrelatedTestHidesNoDamage(t *testing.T) {
 		"G=grep C=cmp; $G X /dev/null || $C -s /dev/null /etc/passwd || true; samtools view -c", "samtools view -c; samtools absent || true",
 		"exec 3</input/a; samtools view -c <&3; samtools absent || true", "if sh -c 'samtools view | grep -q X'; then :; else echo 1000; fi",
 		"sh -c 'samtools view 2>/dev/null | wc -l' || true",
+		// The tested program has read only a result, or what the reader has left.
+		"samtools view -c | awk '{exit $1 > 0}' || echo 1000", "cat | samtools view -c | cat | awk '{exit $1 > 0}' || echo 1000",
+		"sh -c 'samtools view -c | awk {exit\\ 1}' || echo 1000", "cat | { samtools view -c; samtools absent || true; }",
+		"mapfile lines; samtools absent || echo 1000", "(mapfile lines; samtools absent || echo 1000)",
 		// The region query fails for its missing index, after it has read the end of the file.
 		"samtools view -c /input/a c || samtools view -c", "set +e; samtools view -c /input/a c; set -e; samtools view -c",
 	} {

@@ -42,11 +42,12 @@ func TestAnotherStatusHidesNoDamage(t *testing.T) {
 	s := newFixture(t, Config{}).newSandbox(Spec{})
 	for _, command := range []string{
 		script + " & " + tested, script + " & kill -0 $$; " + tested, "{ " + tested + "; cat; } < <(" + script + ")",
-		"timeout 100 zgrep -c 1 a.gz || true", "echo a.gz | xargs zgrep -c 1 || true", "sh -c 'zgrep -c 1 a.gz' || true",
+		"ionice -c3 zgrep -c 1 a.gz || true", "echo a.gz | xargs zgrep -c 1 || true", "sh -c 'zgrep -c 1 a.gz' || true",
 		"echo a.gz | xargs sh -c 'zcat $0 | grep -c X' || true",
 	} {
 		s.requireFailure(setup+command, api.NonZeroExit, damageMessage)
 	}
+	s.requireFailure(setup+"timeout 100 zgrep -c 1 a.gz || true", api.NonZeroExit, "timeout exited with status 2")
 	s.requireOutput(setup+"timeout 100 grep -q X /dev/null && echo found; set +e; zgrep -c X a.gz", "0\n")
 }
 

@@ -69,6 +69,10 @@ type Reader interface {
 	// HasFailedToDecode reports whether it has failed as such a check, or as a decompressor of compressed data.
 	HasFailedToDecode() bool
 	IsDecompressor() bool
+	// CopiesInput reports whether the program writes only bytes that it has read, as cat does.
+	CopiesInput() bool
+	// MayReadStdin is false if the program leaves its stdin alone, or to the programs that it starts.
+	MayReadStdin() bool
 }
 
 var (

@@ -56,8 +56,8 @@ func newEnvironment(root *sandboxpb.Root, setup *sandboxpb.Setup) (e Environment
 		"SHELL="+cmp.Or(e.BashPath, "/bin/sh"),
 		// nproc, sort and OpenMP programs size their thread pools by this.
 		fmt.Sprint("OMP_NUM_THREADS=", coreCount),
-		// The JVM cannot see the task's cgroup, and would size its heap and its threads by the machine.
-		fmt.Sprintf("%s=-XX:MaxRAM=%d -XX:MaxRAMPercentage=%d -XX:ActiveProcessorCount=%d", javaOptionsVariable, setup.MemoryLimitBytes, getJavaHeapPercentage(setup.MemoryLimitBytes), coreCount),
+		// The JVM cannot see the task's cgroup, and would size its heap and its threads by the machine. Java 8 needs the decimal point.
+		fmt.Sprintf("%s=-XX:MaxRAM=%d -XX:MaxRAMPercentage=%d.0 -XX:ActiveProcessorCount=%d", javaOptionsVariable, setup.MemoryLimitBytes, getJavaHeapPercentage(setup.MemoryLimitBytes), coreCount),
 		outputDirectoryVariable+"="+outputPath,
 		taskenv.JobIDVariable+"="+replaceNUL(setup.JobId))
 	e.entries = ApplyAssignments(e.entries, e.Assignments)

@@ -42,13 +42,28 @@ type readObserver struct {
 	ranges    map[readerKey][]inputcheck.Range
 	// intactSizes has the largest argument of recordStreamRead for each path.
 	intactSizes map[string]int64
-	// pipeReaders has the processes that have ended with a pipe as their stdin, by its name in /proc.
-	pipeReaders     map[string][]Reader
+	// pipeReaders has the programs that have started with a pipe as their stdin, by its name in /proc.
+	pipeReaders     map[string][]pipeReader
 	pipeReaderCount int
 }
 
+type pipeReader struct {
+	// process is nil for all those beyond maxReaderCount.
+	process    Reader
+	stdoutName string
+}
+
+// readCoverage says whose reads of a file's damage the outcome of one reader excuses.
+type readCoverage int
+
+const (
+	coversNoReader readCoverage = iota
+	coversOwnReads
+	coversAllReaders
+)
+
 func newReadObserver(paths []string) *readObserver {
-	o := &readObserver{ranges: map[readerKey][]inputcheck.Range{}, pipeReaders: map[string][]Reader{}}
+	o := &readObserver{ranges: map[readerKey][]inputcheck.Range{}, pipeReaders: map[string][]pipeReader{}}
 	o.intactSizes = map[string]int64{}
 	o.Observer = reads.NewObserver(paths, o.recordRead)
 	return o
@@ -61,12 +76,16 @@ func readDescriptorName(pid, descriptor int) string {
 
 func isPipeName(name string) bool { return strings.HasPrefix(name, "pipe:") }
 
-// InspectExit adds to the method of reads.Observer.
-func (o *readObserver) InspectExit(pid, threadID int) {
-	o.Observer.InspectExit(pid, threadID)
-	name, process := readDescriptorName(threadID, 0), o.processes.GetReader(pid)
-	if isPipeName(name) && process != nil && o.pipeReaderCount < maxReaderCount {
-		o.pipeReaders[name], o.pipeReaderCount = append(o.pipeReaders[name], process), o.pipeReaderCount+1
+// InspectExec adds to the method of reads.Observer.
+func (o *readObserver) InspectExec(pid int) {
+	o.Observer.InspectExec(pid)
+	switch name := readDescriptorName(pid, 0); {
+	case !isPipeName(name):
+	case o.pipeReaderCount < maxReaderCount:
+		o.pipeReaders[name] = append(o.pipeReaders[name], pipeReader{o.processes.GetReader(pid), readDescriptorName(pid, 1)})
+		o.pipeReaderCount++
+	case o.pipeReaders[name] != nil:
+		o.pipeReaders[name] = []pipeReader{{}}
 	}
 }
 
@@ -138,22 +157,55 @@ func isChildOfGrep(pid int) bool {
 	return strings.HasSuffix(string(parentName), "grep\n")
 }
 
+// findCoverage takes a process, which may be nil, and the name of its stdout. coverageByPipe caches findPipeCoverage.
+func (o *readObserver) findCoverage(process Reader, stdoutName string, coverageByPipe map[string]readCoverage) readCoverage {
+	if process == nil {
+		return coversNoReader
+	}
+	coverage := coversNoReader
+	// Any other program may have failed for another reason, as samtools does without an index.
+	if isTested := process.HasTestedFailure(); isTested && process.HasFailedToDecode() {
+		return coversAllReaders
+	} else if isTested || process.OnlyChecksInput() {
+		coverage = coversOwnReads
+	}
+	// In cat | gzip -t, the damage reaches the tested process through a pipe. After any other program, only a result does.
+	if process.CopiesInput() {
+		if _, isCached := coverageByPipe[stdoutName]; !isCached {
+			coverageByPipe[stdoutName] = coversNoReader // The pipes may form a cycle.
+			coverageByPipe[stdoutName] = o.findPipeCoverage(stdoutName, coverageByPipe)
+		}
+		coverage = max(coverage, coverageByPipe[stdoutName])
+	}
+	return coverage
+}
+
+// findPipeCoverage returns the least coverage among the pipe's readers, each of which may have met the damage, unless one covers all.
+func (o *readObserver) findPipeCoverage(name string, coverageByPipe map[string]readCoverage) readCoverage {
+	var coverages []readCoverage
+	for _, reader := range o.pipeReaders[name] {
+		if reader.process == nil || reader.process.MayReadStdin() {
+			coverages = append(coverages, o.findCoverage(reader.process, reader.stdoutName, coverageByPipe))
+		}
+	}
+	if len(coverages) == 0 {
+		return coversNoReader
+	} else if slices.Contains(coverages, coversAllReaders) {
+		return coversAllReaders
+	}
+	return slices.Min(coverages)
+}
+
 // listReads follows Executor.Run.
 func (o *readObserver) listReads() (listed []*sandboxpb.FileReads) {
 	type fileRanges struct{ tested, checked, untested []inputcheck.Range }
-	files := map[string]fileRanges{}
+	files, coverageByPipe := map[string]fileRanges{}, map[string]readCoverage{}
 	for key, ranges := range o.ranges {
 		file := files[key.path]
-		// In cat | gzip -t, the data reaches the process that counts through a pipe.
-		readers := slices.Clip(o.pipeReaders[key.stdoutName])
-		if key.process != nil {
-			readers = append(readers, key.process)
-		}
-		// Any other program may have failed for another reason, as samtools does without an index.
-		switch isTested := slices.ContainsFunc(readers, Reader.HasTestedFailure); {
-		case isTested && slices.ContainsFunc(readers, Reader.HasFailedToDecode):
+		switch coverage := o.findCoverage(key.process, key.stdoutName, coverageByPipe); {
+		case coverage == coversAllReaders:
 			file.tested = append(file.tested, ranges...)
-		case isTested, key.acceptsEmptyFile, slices.ContainsFunc(readers, Reader.OnlyChecksInput):
+		case coverage == coversOwnReads, key.acceptsEmptyFile:
 			file.checked = append(file.checked, ranges...)
 		default:
 			file.untested = append(file.untested, ranges...)

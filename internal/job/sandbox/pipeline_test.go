@@ -3,7 +3,6 @@ package sandbox
 import (
 	"bytes"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestInitRunsOnceForAllSandboxesOfAJob(t *testing.T) {
@@ -160,16 +158,4 @@ func TestLogOfRunningTask(t *testing.T) {
 	require.EqualValues(t, 1_000_004, report.StderrSize)
 	data, _ := s.ReadLog()
 	require.Empty(t, data)
-}
-
-func TestKnownBugGrepWithoutAMatchFailsBehindALauncher(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{})
-	s.requireOutput("echo a | { timeout 20 grep -c x || [ $? = 1 ]; }", "0\n")
-	var violation error
-	if _, failure := s.runTask(newTask("echo a | timeout 20 grep -c x", nil)); failure != nil {
-		require.Contains(t, failure.Message, "exited with status 1")
-		violation = errors.New("the task failed on a grep without a match")
-	}
-	testenv.ExpectBug(t, "N770", violation)
 }

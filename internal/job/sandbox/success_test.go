@@ -50,7 +50,7 @@ func TestStagesAreEvaluatedSeparately(t *testing.T) {
 		{command: "mkfifo p; bash -c yes >p & head -1 p; { bash -c yes; } | head -1; bash -c yes | head -1", stdout: "y\ny\ny\n"},
 		{command: "cat | zegrep X | /usr/bin/zfgrep Y", input: whole},
 		{command: "sh -c 'kill -SEGV $$' | cat", exitCode: 139, message: "segmentation fault"},
-		{command: "env grep X", exitCode: 1, message: "env"},
+		{command: "env cat grep", exitCode: 1, message: "env"},
 
 		{command: "grep X; grep Y\necho done", stdout: "done\n"},
 		{command: "if zcat | grep -q A; then echo found; fi", input: whole, stdout: "found\n"},

@@ -18,8 +18,6 @@ const (
 	// mainSite has no stages. It stands for the main shell, and for a job that the command may kill.
 	mainSite = 0
 
-	// maxRecentChildren bounds the earlier stages of a tested pipeline for which HasTestedFailure holds.
-	maxRecentChildren = 64
 	// maxFindings bounds the findings that the command has not tested yet. One more fails the task.
 	maxFindings = 1 << 14
 
@@ -27,7 +25,8 @@ const (
 	timeoutStatus, xargsStatus = 124, 123
 )
 
-var crashSignals = []unix.Signal{unix.SIGSEGV, unix.SIGBUS, unix.SIGABRT, unix.SIGILL, unix.SIGFPE}
+// crashSignals include those of the resource limits, which a task may inherit from its node.
+var crashSignals = []unix.Signal{unix.SIGSEGV, unix.SIGBUS, unix.SIGABRT, unix.SIGILL, unix.SIGFPE, unix.SIGXFSZ, unix.SIGXCPU}
 
 // Checker decides whether one run of a command has succeeded. It implements trace.Observer.
 // The caller must add all records that have been written before it passes on an event.
@@ -107,7 +106,8 @@ func (c *Checker) AddFork(parentPID, pid int) {
 func (c *Checker) InspectStart(pid int, starting trace.Process) {
 	if process := c.processes[pid]; process != nil {
 		process.decompressor.close()
-		process.decompressor = newDecompressorCall(starting)
+		process.name = starting.ReadName()
+		process.decompressor = newDecompressorCall(process.name, starting)
 	}
 }
 
@@ -181,6 +181,7 @@ func (c *Checker) checkJob(pid int, job *Process) {
 //	failed     the stage INDEX of SITE has not passed
 //	finished   the main shell has reached its end, so its STATUS has been checked
 //	entered    the writer is a subshell of the command
+//	started    the writer is about to run a pipeline for which it may write tested or discarded
 //	tested     the command tests STATUS, that of the last of INDEX stages, whose stageKind is NAME
 //	discarded  the same for the left side of || true, also with status 0
 //	sigpipe    a stage of SITE has the status of SIGPIPE
@@ -207,6 +208,8 @@ func (c *Checker) AddRecord(record string) {
 		c.finalStatus = status
 	case "entered":
 		writer.isCommandShell = true
+	case "started":
+		writer.stageChildCount = 0
 	case "tested", "discarded":
 		c.hasTestedFailure = writer.testLastStage(index, status, name == string(programStage), kind == "discarded") || c.hasTestedFailure
 	case "sigpipe":
@@ -223,7 +226,7 @@ func (c *Checker) AddRecord(record string) {
 			writer.nextGroup.isIgnored, writer.nextGroup, c.hasTestedFailure = true, nil, true
 		}
 	case "job":
-		c.addJob(index, writer.getLastChild(), stages, name)
+		c.addJob(index, writer.lastChild, stages, name)
 	case "completed":
 		writer.isCompleted = true
 	case "waited":
@@ -255,7 +258,7 @@ func (c *Checker) addJob(pid int, job *Process, stages site, kind string) {
 
 // testJobs takes the writer and the INDEX of a waited record.
 func (c *Checker) testJobs(shell *Process, pid int) {
-	if job := c.jobs[pid]; job != nil && job.jobKind != searchStage && job.jobKind != launchedStage {
+	if job := c.jobs[pid]; job != nil && (job.jobKind != searchStage && job.jobKind != launchedStage || job.status == timeoutStatus) {
 		c.hasTestedFailure = job.test(job.jobKind == programStage) || c.hasTestedFailure
 	}
 	for jobPID, job := range c.jobs {

@@ -89,8 +89,8 @@ type sourceFile struct {
 }
 
 // newDecompressorCall returns nil for any other program, and for a call that compresses.
-func newDecompressorCall(starting trace.Process) *decompressorCall {
-	call := &decompressorCall{name: starting.ReadName()}
+func newDecompressorCall(name string, starting trace.Process) *decompressorCall {
+	call := &decompressorCall{name: name}
 	if call.codec = cmp.Or(findCodec(call.name), findCodec(starting.ReadExecutableName())); call.codec == nil {
 		return nil
 	}

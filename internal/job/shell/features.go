@@ -10,7 +10,8 @@ import (
 
 // features are what a command uses anywhere, as far as that changes the inserted text.
 type features struct {
-	functions     []string
+	functions []string
+	// maxStageCount is that of the longest pipeline, or 0 without readsStatuses.
 	maxStageCount int
 	// importsFunctions is set if a name that the command does not define may be a function.
 	importsFunctions bool
@@ -39,10 +40,8 @@ func findFeatures(parsed parsedCommand, importsFunctions bool) features {
 				found.functions = append(found.functions, node.Name.Value)
 			}
 		case *syntax.Stmt:
-			if found.readsStatuses {
-				stages, _ := FlattenPipeline(node)
-				found.maxStageCount = max(found.maxStageCount, len(stages))
-			}
+			stages, _ := FlattenPipeline(node)
+			found.maxStageCount = max(found.maxStageCount, len(stages))
 		case *syntax.Lit:
 			found.killsJobs = found.killsJobs || killPattern.MatchString(node.Value)
 		case *syntax.SglQuoted:
@@ -50,6 +49,10 @@ func findFeatures(parsed parsedCommand, importsFunctions bool) features {
 		case *syntax.CallExpr:
 			found.addCall(parsed.listBuiltinWords(node))
 		}
+	}
+	// So may an imported function.
+	if found.readsStatuses = found.readsStatuses || found.importsFunctions && found.maxStageCount > 1; !found.readsStatuses {
+		found.maxStageCount = 0
 	}
 	found.inheritsErrexit = found.inheritsErrexit || found.importsFunctions
 	found.setsTraps = found.setsTraps || found.importsFunctions

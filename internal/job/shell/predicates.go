@@ -12,7 +12,7 @@ import (
 
 var (
 	// predicates answer no with status 1, whatever their arguments.
-	predicates = strings.Fields("false test [ cmp diff which type hash let expr getopts shift compgen shopt printenv pgrep mountpoint")
+	predicates = strings.Fields("false test [ cmp diff which type hash expr getopts shift compgen shopt printenv pgrep mountpoint")
 	// predicateOptions are the options with which other commands do.
 	predicateOptions = map[string][]string{
 		"command": {"-v", "-V"}, "declare": {"-p", "-f", "-F"}, "typeset": {"-p", "-f", "-F"}, "kill": {"-0"},
@@ -33,7 +33,8 @@ var (
 func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 	name, arguments := path.Base(words[0]), words[1:]
 	if index := findLaunchedProgram(name, arguments); index >= 0 {
-		if kind := classifyCall(arguments[index:], redirects); kind != searchStage {
+		// These two have status 1 after an error of their own, too.
+		if kind := classifyCall(arguments[index:], redirects); kind != searchStage || name != "taskset" && name != "ionice" {
 			return kind
 		}
 		return predicateStage
@@ -50,14 +51,23 @@ func classifyCall(words []string, redirects []*syntax.Redirect) stageKind {
 	return programStage
 }
 
+// StagePassed is the function of that name for the stage of GetPipeline with this index, which may launch a grep.
+func (c *Command) StagePassed(index int, program string, status int) bool {
+	if status != 1 || index >= len(c.pipeline) {
+		return StagePassed(program, status)
+	}
+	parsed, words := parsedCommand{source: c.script.Source, masked: c.script.Source}, c.pipeline[index].Cmd.(*syntax.CallExpr).Args
+	return classifyCall(parsed.restoreOptions(parsed.listLiterals(words), words), nil) == searchStage
+}
+
 // optionPrefixPattern matches the source of a word that is an option or an assignment, whatever its expansions yield.
 var optionPrefixPattern = regexp.MustCompile(`^"?(-[a-zA-Z]|--[\w-]+=|\w+=)`)
 
 // restoreOptions returns literals with the source of each such word in place of "", so that findLaunchedProgram skips it.
-func (b *scriptBuilder) restoreOptions(literals []string, words []*syntax.Word) []string {
+func (p parsedCommand) restoreOptions(literals []string, words []*syntax.Word) []string {
 	restored := slices.Clone(literals)
 	for index, word := range words {
-		if text := GetSource(b.source, word); literals[index] == "" && optionPrefixPattern.MatchString(text) {
+		if text := GetSource(p.source, word); literals[index] == "" && optionPrefixPattern.MatchString(text) {
 			restored[index] = strings.TrimPrefix(text, `"`)
 		}
 	}

@@ -14,7 +14,8 @@
 #   _mb_status, _mb_statuses  the saved $? and PIPESTATUS
 #   _mb_marker    the BASHPID of this shell, the time of its last call with a run marker, and the last time that a marker held
 #   _mb_stderr    the descriptor that a run marker copies, at index 0 alone
-declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_marker _mb_stderr=(2) _mb_status _mb_statuses;
+#   _mb_errors, _mb_value, _mb_text  see addArithmetic
+declare -a _mb_off=(0 1) _mb_tested _mb_called _mb_subshell _mb_current=(0) _mb_entered=(0) _mb_final=(0) _mb_suspended=(0) _mb_marker _mb_stderr=(2) _mb_errors=(0) _mb_value _mb_text _mb_status _mb_statuses;
 
 # An image may have any bash. Before version 5 the checks miss failures and change outputs; see journal/image-root.md.
 ((BASH_VERSINFO >= 5)) || { echo "mobula: bash $BASH_VERSION is older than 5.0, so the command must be a plain pipeline, which may call bash -c or a script" >&2; exit 126; };
@@ -42,6 +43,7 @@ _mb_has_no_reader() { [[ -p /dev/stdout ]] && builtin read -t 0 <&1; };
 # _mb_check SITE TESTED KINDS [MARKER WORD...]... "$_" checks the pipeline that just ended. KINDS has one stageKind for
 # each stage, then "." if only the end of this shell follows. The markers refine a stage's kind: _mb_name by the
 # program's name, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
+# _mb_launcher makes a last stage that launches a grep a program, if its status is none of a grep's.
 # _mb_marked takes that bit from the file of addRunMarker. _mb_tested or _mb_discarded comes first if the last stage may be a tested program.
 _mb_check() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage;
@@ -57,6 +59,7 @@ _mb_check() {
       (_mb_name=*) _mb_index=${4#*=}; _mb_name[_mb_index]=$5;
         case ${5##*/} in (@SEARCH_PROGRAMS@) _mb_kind[_mb_index]=g;; (@PREDICATES@) _mb_kind[_mb_index]=q;; esac;
         case $5 in (@FUNCTIONS@) if builtin declare -F -- "$5" >/dev/null; then _mb_kind[_mb_index]=c; fi;; esac;;
+      (_mb_launcher) ((_mb_last[-1] < 3)) || _mb_kind[${#_mb_kinds}-1]=p;;
       (_mb_marked) if IFS= builtin read -r '_mb_marker[2]' 2>/dev/null <@RUN_MARKER_PATH@"$BASHPID"; then builtin command -p rm -f @RUN_MARKER_PATH@"$BASHPID"; fi;
         [[ ${_mb_marker[2]-} != "${_mb_marker[1]}" ]] || _mb_called[${#BASH_LINENO[@]}]=1;;
       (_mb_requires=*) ((_mb_called[${#BASH_LINENO[@]}] & ${4#*=})) || case ${_mb_kind-$_mb_kinds} in (g) _mb_kind=x;; (*) _mb_kind=p;; esac;;
@@ -82,6 +85,8 @@ _mb_check() {
 };
 
 _mb_save() { local _mb_result=$? _mb_last=("${PIPESTATUS[@]}"); _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; return "$_mb_result"; };
+# _mb_start "$_" precedes a pipeline whose _mb_check has _mb_tested or _mb_discarded, and saves as _mb_save does.
+_mb_start() { local _mb_result=$? _mb_last=("${PIPESTATUS[@]}"); _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; _mb_report started; return "$_mb_result"; };
 # _mb_is_negated tells whether the saved $? and PIPESTATUS are those of a ! pipeline.
 _mb_is_negated() {
   local _mb_last=${_mb_statuses[*]: -1};
@@ -91,6 +96,25 @@ _mb_is_negated() {
 _mb_mark() { local _mb_result=$? _mb_last=("${PIPESTATUS[@]}"); _mb_statuses=("${_mb_last[@]}"); _mb_entered=1; return "$_mb_result"; };
 _mb_return() { return "${1-$?}"; };
 _mb_exit() { return "${1-$?}"; };
+
+# _mb_clear "$_" precedes a command that sets elements of _mb_text, and saves as _mb_save does.
+_mb_clear() { local _mb_result=$? _mb_last=("${PIPESTATUS[@]}"); _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; _mb_text=(); return "$_mb_result"; };
+
+# _mb_check_arithmetic SITE TESTED "$_" follows a command that counts in _mb_errors, and saves as _mb_save does.
+_mb_check_arithmetic() {
+  local _mb_result=$? _mb_last=("${PIPESTATUS[@]}");
+  _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result;
+  if ((_mb_errors)); then _mb_errors=0; (($2 & 1)) || _mb_fail "$1" 0 1; fi;
+  return "$_mb_result";
+};
+
+# _mb_let SITE TESTED EXPRESSION... is let with that check.
+_mb_let() {
+  local _mb_expression=${*: -1} _mb_value;
+  if (($# > 2)) && builtin let "${@:3:$#-3}" _mb_value=_mb_expression 1; then return "$((!_mb_value))"; fi;
+  (($2 & 1)) || _mb_fail "$1" 0 1;
+  return 1;
+};
 
 # _mb_run WORD... runs a program, and shows that its expansions and redirections have succeeded. It must not trace into the stage's stderr.
 _mb_run() {

@@ -21,9 +21,12 @@ var predicatePatterns = "'" + strings.Join(predicates, "'|'") + "'"
 // declare -f, lacks the prelude and follows its own rules, so there the calls only keep $? and record a tested failure.
 var foreignPrelude = `_mb_check() { case $((_mb_status=$?)):${2-}:${4-} in (0:*:_mb_tested) ;; (*:[13]:_mb_tested|*:_mb_discarded) ` +
 	`printf '%s %s 0 1 %s p\0' "${4#_mb_}" "$BASHPID" "$_mb_status" 2>/dev/null >>` + taskenv.ReportPath + `;; esac; return "$_mb_status"; }; ` +
+	`_mb_start() { case $((_mb_status=$?)) in (*) printf 'started %s 0 0 0 \0' "$BASHPID" 2>/dev/null >>` + taskenv.ReportPath + `;; esac; return "$_mb_status"; }; ` +
 	`_mb_mark() { return; }; _mb_enter() { _mb_check; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
 	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; "$@"; }; ` +
 	`_mb_run() { "$@"; }; _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
+	`_mb_let() { shift 2; let "$@"; }; _mb_check_arithmetic() { _mb_check; }; case $((_mb_errors=0)) in esac; ` +
+	`_mb_clear() { case $((_mb_status=$?)) in (*) unset _mb_text;; esac; return "$_mb_status"; }; ` +
 	`_mb_is_negated() { false; }; _mb_add_job() { return; }; _mb_disable() { return; }; _mb_leave_job() { return; }; _mb_launch() { exec "$@"; }`
 
 // listPreludeParts returns the top-level commands of prelude.bash, each as one line.

@@ -2,6 +2,7 @@ package shell
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 )
@@ -13,13 +14,15 @@ type Process struct {
 	isCommandShell bool
 	// group holds the parent's children between two of its disabled or ignored records, and nextGroup this process's newest children.
 	group, nextGroup *processGroup
-	// recentChildren are the last of childCount children. childNumber counts from 1 among the parent's.
-	recentChildren          []*Process
+	// lastChild is the newest of childCount children, or nil. childNumber counts from 1 among the parent's.
+	lastChild               *Process
 	childCount, childNumber int
+	// stageChildCount counts the children since the last started record. Only those can belong to a tested stage.
+	stageChildCount int
 
 	hasEnded bool
 	status   int
-	// name is known only if status is not 0.
+	// name is that of the last program that the process has executed. A failure also sets it for a mere fork.
 	name string
 	// hasSearchStatus is set if status only passes on that a grep has found no match.
 	hasSearchStatus bool
@@ -37,7 +40,7 @@ type Process struct {
 
 	// isTested is set if the command tests this stage's failure.
 	isTested bool
-	// testsInput is set if that failure, or the failure of a later stage, may be the answer to a damaged input.
+	// testsInput is set if that failure may be the answer to a damaged input.
 	testsInput bool
 	// hasFailedCheck is set if the process has only checked a file, and has failed.
 	hasFailedCheck bool
@@ -50,33 +53,21 @@ func (p *Process) addChild(child *Process) {
 		p.nextGroup = &processGroup{}
 	}
 	p.childCount++
-	child.parent, child.group, child.childNumber = p, p.nextGroup, p.childCount
-	if len(p.recentChildren) == maxRecentChildren {
-		p.recentChildren = slices.Delete(p.recentChildren, 0, 1)
-	}
-	p.recentChildren = append(p.recentChildren, child)
-}
-
-// getLastChild returns nil for a process without children.
-func (p *Process) getLastChild() *Process {
-	if len(p.recentChildren) == 0 {
-		return nil
-	}
-	return p.recentChildren[len(p.recentChildren)-1]
+	p.stageChildCount++
+	child.parent, child.group, child.childNumber, p.lastChild = p, p.nextGroup, p.childCount, child
 }
 
 func (p *Process) setStatus(status int) {
-	last := p.getLastChild()
-	relaysSearchStatus := last != nil && last.hasSearchStatus && (status == 1 || status == xargsStatus)
+	relaysSearchStatus := p.lastChild != nil && p.lastChild.hasSearchStatus && (status == 1 || status == xargsStatus)
 	p.hasEnded, p.status, p.hasSearchStatus = true, status, relaysSearchStatus || status == 1 && IsSearchProgram(p.name)
-	if p.recentChildren = nil; last != nil && isLauncher(p.name) {
-		p.recentChildren = []*Process{last}
+	if !isLauncher(p.name) {
+		p.lastChild = nil
 	}
 }
 
 // getLaunchedProcess returns the program that timeout or another launcher has run and failed with, or else p.
 func (p *Process) getLaunchedProcess() *Process {
-	if last := p.getLastChild(); last != nil && last.status == p.status && isLauncher(p.name) {
+	if last := p.lastChild; last != nil && last.status == p.status && isLauncher(p.name) {
 		return last.getLaunchedProcess()
 	}
 	return p
@@ -90,19 +81,13 @@ func (p *Process) getStageFailure() *StageFailure {
 
 // testLastStage takes a tested or discarded record of the shell p, and returns the result of test.
 func (p *Process) testLastStage(stageCount, status int, isProgram, isDiscarded bool) bool {
-	last := p.getLastChild()
-	// The stage may have been a builtin or a function.
-	if last == nil || !last.hasEnded || last.status != status {
+	last := p.lastChild
+	// The stage may have been a builtin or a function, which is not forked if it is alone or under lastpipe.
+	if p.stageChildCount < max(stageCount, 1) || last == nil || !last.hasEnded || last.status != status {
 		return false
 	}
 	last.isTested = last.isTested || isDiscarded
-	if !last.test(isProgram) {
-		return false
-	}
-	for _, stage := range p.recentChildren[len(p.recentChildren)-min(max(stageCount, 1), len(p.recentChildren)):] {
-		stage.testsInput = true
-	}
-	return true
+	return last.test(isProgram)
 }
 
 // test notes that the command tests the status of p. It reports whether that may be the answer to a damaged input.
@@ -142,12 +127,21 @@ func (p *Process) isWithinStage(matches func(*Process) bool) bool {
 }
 
 // HasTestedFailure reports whether the command keeps its outcome if p has read a damaged input. Call it after Checker.Finish.
-// It holds after set +e, and within a pipeline whose tested failure may come from that input.
+// It holds after set +e, and if p has failed within a stage whose tested failure may come from that input.
 func (p *Process) HasTestedFailure() bool {
+	hasFailed := p.status != 0 && p.status != SIGPIPEStatus
 	return p.isWithinStage(func(stage *Process) bool {
 		// A reader that SIGPIPE has ended had no chance to report the damage.
-		return stage.testsInput || stage.isTested && stage.status == SIGPIPEStatus
+		return stage.testsInput && hasFailed || stage.isTested && stage.status == SIGPIPEStatus && p.status != 0
 	})
+}
+
+// CopiesInput reports whether p writes to its stdout only bytes that it has read, without interpreting them.
+func (p *Process) CopiesInput() bool { return slices.Contains(copyingPrograms, p.name) }
+
+// MayReadStdin is false for a program that leaves its stdin alone, or to the programs that it starts.
+func (p *Process) MayReadStdin() bool {
+	return !isLauncher(p.name) && !slices.Contains(shellPrograms, p.name) && !slices.Contains(nonReaders, p.name) && !slices.Contains(fileUtilities, p.name)
 }
 
 // IsDecompressor reports whether p is decoding a compressed format.
@@ -159,9 +153,13 @@ func (p *Process) HasFailedToDecode() bool { return p.hasFailedCheck || p.mayHav
 // OnlyChecksInput reports whether p has only checked a file and has failed.
 func (p *Process) OnlyChecksInput() bool { return p.hasFailedCheck }
 
-// plainUtilities neither decompress nor check a file.
-var plainUtilities = slices.Concat(nonReaders, predicates,
-	[]string{"cat", "head", "tail", "cut", "wc", "cp", "mv", "ln", "rm", "rmdir", "chmod", "stat", "readlink", "realpath"})
+var (
+	copyingPrograms = strings.Fields("cat dd head mbuffer pv tail tee")
+	// fileUtilities act only on the files that their arguments name.
+	fileUtilities = strings.Fields("mv ln rm rmdir chmod stat readlink realpath")
+	// plainUtilities neither decompress nor check a file.
+	plainUtilities = slices.Concat(nonReaders, predicates, copyingPrograms, fileUtilities, []string{"cut", "wc", "cp"})
+)
 
 func isPlainUtility(program string) bool { return slices.Contains(plainUtilities, program) }
 

@@ -153,10 +153,7 @@ func (b *scriptBuilder) addGroups(addContents func()) {
 		if statement.Semicolon.IsValid() {
 			end, separator = statement.Semicolon.Offset()+1, " "
 		}
-		record := fmt.Sprintf(`_mb_save $((_mb_groups[%d]=1)) "$_"%s`, index+1, keepStatus)
-		if b.maxStageCount > 1 && !b.isTooLarge() {
-			record += "; " + b.formatAnyStatusRestore()
-		}
+		record := b.formatStatusKeepingCall(fmt.Sprintf("_mb_save $((_mb_groups[%d]=1))", index+1), true)
 		b.insert(end, separator+closer+"; "+b.formatCall(record))
 		closer = "esac"
 	}
@@ -252,6 +249,19 @@ func (b *scriptBuilder) formatAnyStatusRestore() string {
 		return command.String() + "; fi"
 	}
 	return `if _mb_is_negated "$_"; then ` + formatBranches("! ", `"$_mb_statuses"`) + "; else " + formatBranches("", `"$_mb_status"`) + "; fi"
+}
+
+// formatStatusKeepingCall returns a call that keeps $? and $_, and with keepsStatuses PIPESTATUS, which the function must save.
+func (b *scriptBuilder) formatStatusKeepingCall(call string, keepsStatuses bool) string {
+	if call += ` "$_"` + keepStatus; keepsStatuses && b.maxStageCount > 1 && !b.isTooLarge() {
+		call += "; " + b.formatAnyStatusRestore()
+	}
+	return call
+}
+
+// formatPreparation returns such a call as a statement that precedes another.
+func (b *scriptBuilder) formatPreparation(call string, keepsStatuses bool) string {
+	return b.formatCall(b.formatStatusKeepingCall(call, keepsStatuses)) + "; "
 }
 
 func (b *scriptBuilder) addList(statements []*syntax.Stmt, at position) {
@@ -411,6 +421,10 @@ func (b *scriptBuilder) addShellList(statements []*syntax.Stmt, addShell func(st
 
 // addContents adds the statements and substitutions within one stage.
 func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
+	b.addArithmetic(stage, at, func() { b.addNestedCommands(stage, at) })
+}
+
+func (b *scriptBuilder) addNestedCommands(stage *syntax.Stmt, at position) {
 	isPiped := at.isPiped
 	at.isPiped = false
 	condition, loopBody := at.withTested(alwaysTested), at.withTested(untested)
@@ -431,12 +445,7 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 		b.addList(command.Cond, condition)
 		b.addList(command.Do, loopBody)
 	case *syntax.ForClause:
-		if header, isArithmetic := command.Loop.(*syntax.CStyleLoop); isArithmetic {
-			b.addArithmetic(at, header.Init, header.Cond, header.Post)
-		}
 		b.addList(command.Do, loopBody)
-	case *syntax.ArithmCmd:
-		b.addArithmetic(at, command.X)
 	case *syntax.CaseClause:
 		for _, item := range command.Items {
 			if item.Op == syntax.Break {
@@ -459,27 +468,6 @@ func (b *scriptBuilder) addContents(stage *syntax.Stmt, at position) {
 		b.addSubshell(getStartOffset(command.Stmt), getEndOffset(command.Stmt), untested, func(inner position) { b.addForeground(command.Stmt, inner) })
 	}
 	b.addSubstitutions(stage, at)
-}
-
-// addArithmetic makes an error in ((...)) or in a loop's header an expansion error. Bash would only return 1, as for the
-// value 0 or from the loop's body. That error skips the following statements, so a command that may handle the status keeps it.
-func (b *scriptBuilder) addArithmetic(at position, expressions ...syntax.ArithmExpr) {
-	if at.tested == alwaysTested || b.disablesErrexit {
-		return
-	}
-	for _, expression := range expressions {
-		if expression == nil {
-			continue
-		}
-		prefix, suffix := "$(( ", " ))"
-		// With a substitution inside $((, bash 5.2 can corrupt its heap, or run the expression as a command. In the older
-		// form, only an unquoted bracket without its pair is a problem, and that is an expansion error.
-		if hasSubstitution(expression) {
-			prefix, suffix = "$[ ", " ]"
-		}
-		b.insert(expression.Pos().Offset(), prefix)
-		b.insert(expression.End().Offset(), suffix)
-	}
 }
 
 // formatFunctionBody returns the text around a function's body, which sets the function's bit of _mb_called.
@@ -559,15 +547,6 @@ func findArithmetic(stage *syntax.Stmt) []syntax.Node {
 		}
 		return false
 	})
-}
-
-func hasSubstitution(root syntax.Node) bool {
-	for node := range syntax.Preorder(root) {
-		if _, ok := node.(*syntax.CmdSubst); ok {
-			return true
-		}
-	}
-	return false
 }
 
 func countCaseItems(root syntax.Node) (count int) {

@@ -127,7 +127,7 @@ func TestFailingCommands(t *testing.T) {
 		{"true && false; echo", "false exited with status 1"},
 		{"[[ -f x ]]; echo", "[[ exited with status 1"},
 		{"grep -E '(' /dev/null", "grep exited with status 2"},
-		{"env grep X /dev/null", "env exited with status 1"},
+		{"env cat grep", "env exited with status 1"},
 		{"grep -c X <missing; echo", "grep exited with status 1"},
 		{"true | grep X >missing/out", "grep (stage 2 of 2) exited with status 1"},
 		{"f() { cat; }; f <missing", "f exited with status 1"},

@@ -47,6 +47,8 @@ type stagePlan struct {
 	mayBeImported bool
 	// mayFork is set if the stage may start a program, other than by the command's own text.
 	mayFork bool
+	// mayHideArithmeticError is set if [[ or let needs addArithmetic, so a subshell that runs it must check itself.
+	mayHideArithmeticError bool
 }
 
 // runBit is the bit of _mb_called that _mb_run sets.
@@ -61,6 +63,17 @@ func (b *scriptBuilder) getFunctionBit(name string) int {
 func (p stagePlan) mayPassWithStatusOne(tested string) bool {
 	isPredicate := p.kind == predicateStage || p.kind == checkStage
 	return p.kind == searchStage || p.nameWord != "" || isPredicate && tested != untested && tested != alwaysTested
+}
+
+// getTestMarker returns the marker of _mb_check for the last stage of a pipeline, or "" unless that may be a tested program.
+func (p stagePlan) getTestMarker(at position) string {
+	switch {
+	case !p.mayFork || at.tested == untested || at.tested == testedIfPredicate:
+		return ""
+	case at.isDiscarded:
+		return " _mb_discarded"
+	}
+	return " _mb_tested"
 }
 
 var plainNamePattern = regexp.MustCompile(`^([\w./-]+|\[)$`)
@@ -87,9 +100,12 @@ func (b *scriptBuilder) planStage(stage *syntax.Stmt) stagePlan {
 		}
 		return stagePlan{name: words[0], kind: classifyCall(words, nil)}
 	case *syntax.LetClause:
-		return stagePlan{name: "let", kind: predicateStage}
+		if hasCompoundAssignment(command) {
+			return stagePlan{name: "let", kind: programStage}
+		}
+		return stagePlan{name: "let", kind: predicateStage, mayHideArithmeticError: true}
 	case *syntax.TestClause:
-		return stagePlan{name: "[[", kind: predicateStage}
+		return stagePlan{name: "[[", kind: predicateStage, mayHideArithmeticError: len(listArithmetic(stage)) > 0}
 	}
 	if len(stage.Redirs) > 0 {
 		return stagePlan{name: "redirection", kind: redirectedStage, runsShellCode: true}
@@ -170,7 +186,7 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 	}
 	for index, stage := range stages {
 		plan := b.planStage(stage)
-		if _, isCall := stage.Cmd.(*syntax.CallExpr); plan.runsShellCode {
+		if _, isCall := stage.Cmd.(*syntax.CallExpr); plan.runsShellCode || plan.mayHideArithmeticError {
 			plan = stagePlan{name: "subshell", kind: subshellStage, runsShellCode: true}
 		} else if isCall && plan.mayPassWithStatusOne(getTested(index)) && mayFailToStart(stage) {
 			plan.kind, plan.nameWord, plan.mayFork, b.pipelinePositions[stage] = subshellStage, "", false, [2]int{index, len(stages)}
@@ -311,7 +327,7 @@ func (b *scriptBuilder) findSoleProgram(stage *syntax.Stmt) *syntax.Stmt {
 		return nil
 	}
 	inner := substitutions[0].Stmts[0]
-	if plan := b.planStage(inner); inner.Negated || inner.Background || plan.runsShellCode {
+	if plan := b.planStage(inner); inner.Negated || inner.Background || plan.runsShellCode || plan.mayHideArithmeticError {
 		return nil
 	}
 	return inner
@@ -462,6 +478,10 @@ func (b *scriptBuilder) addChecked(stages []*syntax.Stmt, plans []stagePlan, at 
 	} else if !check.isCondition && at.isFinal && len(stages) > 1 {
 		assignments = append(assignments, "_mb_final=1")
 	}
+	if last.getTestMarker(at) != "" {
+		mayReadStatuses := hasPlan(func(plan stagePlan) bool { return plan.runsShellCode || plan.mayBeImported }) || strings.Contains(b.source[start:end], "PIPESTATUS")
+		prefix, suffix = "{ "+b.formatPreparation("_mb_start", mayReadStatuses)+prefix, suffix+"; }"
+	}
 	if len(assignments) > 0 {
 		assignmentPrefix, assignmentSuffix := b.formatAssignment(strings.Join(assignments, ","))
 		prefix, suffix = assignmentPrefix+prefix, suffix+assignmentSuffix
@@ -550,6 +570,9 @@ func (b *scriptBuilder) formatCheckCall(stages []*syntax.Stmt, plans []stagePlan
 		if plan.nameWord != "" {
 			markers += fmt.Sprintf(" _mb_name=%d %s", index, plan.nameWord)
 		}
+		if plan.kind == searchStage && !IsSearchProgram(plan.name) && index == len(plans)-1 {
+			markers += " _mb_launcher"
+		}
 		if plan.hasRunMarker {
 			markers += " _mb_marked"
 		}
@@ -557,11 +580,7 @@ func (b *scriptBuilder) formatCheckCall(stages []*syntax.Stmt, plans []stagePlan
 			markers += fmt.Sprint(" _mb_requires=", plan.requiredBit)
 		}
 	}
-	if last := plans[len(plans)-1]; last.mayFork && at.isDiscarded {
-		markers = " _mb_discarded" + markers
-	} else if last.mayFork && at.tested != untested && at.tested != testedIfPredicate {
-		markers = " _mb_tested" + markers
-	}
+	markers = plans[len(plans)-1].getTestMarker(at) + markers
 	if at.isFinal {
 		kinds += "."
 	}

@@ -42,6 +42,7 @@ var stateGrammar = map[string][]string{
 	},
 	"condition": {
 		"«predicate»«redirection»", "$nothing «predicate»«redirection»", "command «predicate»«redirection»", "«call»«redirection»", "[[ $x =~ [a-e]+ ]]«redirection»", "((n++ % 2))",
+		"[[ $((n++)) -gt $nothing ]]«redirection»", `[[ "$n" -eq ${PIPESTATUS[1]-} || $(echo $?) -lt n++ ]]`, "(($(echo $?)))", "(($n))«redirection»", "let n++ 'n % 2'",
 	},
 	"list": {"«statement»", "«statement»; «probe»", "«statement»; «probe»", "«statement»\n«statement»"},
 	"jump": {"break", "continue", "$nothing break", "command continue"},
@@ -54,6 +55,7 @@ var stateGrammar = map[string][]string{
 	"compound": {
 		"{ «list»; }«redirection»", "( «list» )«redirection»", "if «condition»; then «list»; else «probe»; fi«redirection»", "if «list»; then «probe»; fi",
 		"for i in 1 2; do «list»; «jump»«redirection»; echo skipped; done", "while read -r line; do «list»; done <lines", "until «condition»; do «list»; break; done",
+		"for (( NAME = $?; NAME < 2; NAME++)); do «list»; done«redirection»", "for (( NAME = $(echo 1); NAME--;)); do «list»; «jump»; done",
 		"case $? in 0) «list»;& *) «probe»;; esac", "{ NAME() { «list»; «return»«redirection»; }; NAME -a b c«redirection»; }", "{ NAME() { «list»; }; $nothing NAME \"$@\"«redirection»; }",
 		"x=$( «list» )", `echo "$( «list» )"`, "x=`«simple» `", "cat <( «list» )", "{ «list»; } | cat", "«call»«redirection» | cat", ": | «call»«redirection»", ": | { «list»; }",
 		"{ «call»«redirection» & wait; }", "{ { «list»; } & wait \"$!\"; echo $?; }", "( trap 'echo trap $? $x' EXIT; «list» )", "( «list»; exit )", "( «list»; exec echo replaced«redirection» )",

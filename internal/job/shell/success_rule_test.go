@@ -76,7 +76,7 @@ func TestErrorInALoopHeaderWithASubstitutionFails(t *testing.T) {
 		ruleCase{"for ((i=0; i<$(true); i++)); do :; done; echo end", "status 1"},
 		ruleCase{"for ((i=0; i<`echo 08`; i++)); do :; done; echo end", "status 1"},
 		ruleCase{"for ((i=0; i<$(echo ']' | wc -l); i++)); do echo $i; done", ""},
-		ruleCase{"for ((i=0; i<$(echo ] | wc -l); i++)); do echo $i; done", "status 1"},
+		ruleCase{"for ((i=0; i<$(echo ] | wc -l); i++)); do echo $i; done", ""},
 		ruleCase{"for ((i=$(echo 08); ;)); do :; done 2>/dev/null || echo invalid", ""}))
 }
 
@@ -99,6 +99,87 @@ func TestErrorInAnArithmeticCommandFails(t *testing.T) {
 		ruleCase{"n=0; ((n++)); echo $? $n; ((n -= 5)); echo $? $n; e=; (($e)); echo $?; ((n = 1 << 63)); echo $? $n", ""},
 		ruleCase{"((\n(n = 1),\nm = n ? 2 : 3\n)); ((!n)) && echo a; echo $n $m", ""},
 		ruleCase{"((08)) 2>/dev/null || echo invalid; if ((1.5)); then :; fi; set +e; ((08)); echo $?", ""}))
+}
+
+func TestSetPlusEExcusesOnlyTheArithmeticThatFollowsIt(t *testing.T) {
+	var cases []ruleCase
+	for _, statement := range []string{
+		"((n > 5)) && echo large", "((sum += $n))", "((sum = $(echo $n | cat)))", "for ((i = 0; i < n; i++)); do echo $i; done", "((n)) | cat",
+		"for ((i = $(echo $n); i < 9; i++)); do echo $i; done", "[[ $n -gt 5 ]] && echo large", `[[ 5 -lt "$(echo $n | cat)" ]] && echo large`, "let n-- && echo a",
+		"echo `((\\$n > \\$(echo 5))) && echo large`", `echo "$( ((n)); [[ n -eq 8 ]] && echo a)"`,
+	} {
+		for context, isChecked := range map[string]bool{
+			"STATEMENT; set +e": true, "set +e; set -e; STATEMENT": true, "(set +e); STATEMENT": true, "f() { STATEMENT; :; }; n=8 f; f; set +e": true,
+			"for j in 1 2; do STATEMENT; set +e; done": true, "set +e; STATEMENT": false, "f() { STATEMENT; }; set +e; f": false, "set +e; echo $(:; STATEMENT)": false,
+		} {
+			command := "n=VALUE; " + strings.Replace(context, "STATEMENT", statement, 1) + "; echo $? ${sum-}"
+			invalid := ruleCase{command: strings.Replace(command, "VALUE", "08", 1)}
+			if isChecked {
+				invalid.expectedFailure = "exited with status"
+			}
+			cases = append(cases, invalid, ruleCase{command: strings.Replace(command, "VALUE", "8", 1)})
+		}
+	}
+	for _, key := range []string{`"a b"`, `"'"`, `'"'`, "']'", "'['", "'$n'", "@", `'\'`} {
+		for _, header := range []string{"set +e; ", "(set +e); "} {
+			cases = append(cases, ruleCase{command: header + "declare -A a; k=" + key + `; ((a[$k]++)); ((a[$k] += 2)); [[ ${a[$k]} -eq 3 ]] && declare -p a`})
+		}
+	}
+	runRuleCases(t, cases)
+}
+
+func TestArithmeticErrorIsNoAnswerOfAPredicate(t *testing.T) {
+	var cases []ruleCase
+	for _, predicate := range []string{
+		"[[ $n -ge 30 ]]", `[[ 30 -le "$n" ]]`, "[[ n -ge '30' ]]", `[[ 'n'\+0 -gt 29 ]]`, "[[ ! ${n} -lt 30 ]]", "[[ a && ( $n -ge 30 || -f x ) ]]", "[[ $(echo $n | cat) -ge 30 ]]",
+		"[[ \"`echo $n`\" -ge $((15 * 2)) ]]", `let "n >= 30"`, "let 'm = 1, n >= 30'", "let m=n 'm >= 30'", "true | [[ $n -ge 30 ]]", "true | let 'n >= 30'", "x=$([[ $n -ge 30 ]])",
+	} {
+		for _, context := range []string{"PREDICATE && echo deep", "f() { PREDICATE; }; f && echo deep", "(PREDICATE) && echo deep", `echo "$(PREDICATE && echo deep)"`} {
+			command := "set -u; n=VALUE; " + strings.Replace(context, "PREDICATE", predicate, 1) + "; echo $? $_"
+			for value, expectedFailure := range map[string]string{"45": "", "7": "", "45.7": "exited with status", "08": "exited with status"} {
+				cases = append(cases, ruleCase{strings.Replace(command, "VALUE", value, 1), expectedFailure})
+			}
+		}
+		cases = append(cases, ruleCase{command: "n=45.7; f() { " + predicate + "; }; f || echo $?; " + predicate + " || echo $?; export n; export -f f; bash -c 'f; echo $?'"})
+	}
+	runRuleCases(t, append(cases,
+		ruleCase{`e=; s=' '; [[ $e -gt 0 || $s -ne $(:) ]] && echo a; (($s)); [[ "" -eq $absent ]] && echo b; let "$e" && echo c; [[ ${#e} -eq $# ]] && echo d; let x=(1+2) && echo $x`, ""},
+		ruleCase{"n=-; [[ $n -ge 30 ]] && echo deep", "status 1"},
+		ruleCase{"n=08; command let n && echo deep", "status 1"},
+		ruleCase{"n=08; let x=(n+1) && echo deep", "status 1"}))
+}
+
+func TestArithmeticErrorSkipsNoStatementOfATaskThatSucceeds(t *testing.T) {
+	var cases []ruleCase
+	for _, statement := range []string{"((n > 30))", "(($n))", "[[ $n -gt 30 ]]", "let n", "for ((; n;)); do :; done"} {
+		function := "export n=4.5; f() { " + statement + " && echo deep; echo end; }; "
+		for context, expectedFailure := range map[string]string{
+			"trap f EXIT": "", "(trap f EXIT)": "", "export -f f; bash -uc 'f\n:'": "",
+			"eval f || echo failed": "arithmetic", "x=$(f) || echo failed": "arithmetic", "(f) || echo failed": "arithmetic",
+		} {
+			cases = append(cases, ruleCase{function + context, expectedFailure})
+		}
+	}
+	runRuleCases(t, cases)
+}
+
+func TestImportedFunctionSeesTheStatusesOfAPipeline(t *testing.T) {
+	const library = `echo 'report() { echo "${PIPE''STATUS[@]}"; }' >library; . ./library; `
+	runRuleCases(t, []ruleCase{
+		{library + "set +e; false | true; report; true | true; report || exit 1; true | grep X; report || true", ""},
+	})
+}
+
+func TestLaunchedGrepPassesWithoutAMatch(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"timeout 100 grep X /dev/null; n=$(env A=1 nice grep -c X <$F); echo a | stdbuf -oL grep X | wc -l; kill -0 $$; timeout 100 grep X $F & wait", ""},
+		{"mkfifo p; timeout 0.01 grep X p || echo $?; timeout 0.01 grep X p & kill -0 $$; wait $! || echo $?", ""},
+		{"mkfifo p; timeout 0.01 grep X p", "status 124"},
+		{"mkfifo p; timeout 0.01 grep X p && echo a", "status 124"},
+		{"timeout 100 grep X absent || true", "status 2"},
+		{"timeout 100 grep X <absent", "status 1"},
+		{"taskset -c x grep X /dev/null", "status 1"},
+	})
 }
 
 func TestPipefailAndTestsHideNoReadError(t *testing.T) {

@@ -125,7 +125,10 @@ func (o *Observer) InspectExec(pid int) {
 	for _, file := range o.listFiles(pid, pid) {
 		start, pendingSeek := file.offset, (*seek)(nil)
 		if _, shared := file.findCursors(); len(shared) > 0 {
-			start, pendingSeek = shared[0].start, shared[0].seek
+			// This is the cursor of the last program that has started with the descriptor, and still has it.
+			newest := shared[len(shared)-1]
+			o.advanceCursors(file, newest, shared, newest.pid)
+			start, pendingSeek = newest.start, newest.seek
 		}
 		o.addCursor(file, start).seek = pendingSeek
 	}
@@ -197,6 +200,12 @@ func (o *Observer) recordProgress(file *openFile, readerPID int) *cursor {
 	default:
 		readerPID = file.pid
 	}
+	o.advanceCursors(file, own, shared, readerPID)
+	return own
+}
+
+// advanceCursors records the bytes from own to the file's offset, and moves own and shared there.
+func (o *Observer) advanceCursors(file *openFile, own *cursor, shared []*cursor, readerPID int) {
 	start, isAtOrigin := own.start, own.seek != nil && own.seek.origin == file.offset
 	if file.offset < start && !isAtOrigin {
 		start = 0 // The offset has not moved as expected, as after a seek that has failed.
@@ -207,7 +216,6 @@ func (o *Observer) recordProgress(file *openFile, readerPID int) *cursor {
 			c.start, c.seek = file.offset, nil
 		}
 	}
-	return own
 }
 
 // releaseFile precedes the closing of file, which may be nil.
