@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"os"
 	"sync"
 	"time"
@@ -62,6 +63,8 @@ type Agent struct {
 	group     sync.WaitGroup
 	sandboxes *sandboxPool
 	assets    *assetCache
+	// processID is random, and not zero.
+	processID uint64
 	// images is nil with a Simulator.
 	images *image.Cache
 	chunks chunkCache
@@ -98,7 +101,7 @@ func New(config Config) (*Agent, error) {
 		allocator: allocator{capacity: config.Resources, usedByUser: map[uint64]Resources{}, launchLimit: computeLaunchLimit(config.Resources.Millicores, config.NodesPerMachine)},
 	}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
-	a.runTask = a.produceResult
+	a.runTask, a.processID = a.produceResult, rand.Uint64()|1 //nolint:gosec // It is no secret.
 	a.storeTimer = time.AfterFunc(storeDelay, func() {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/job"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/service"
@@ -119,11 +120,11 @@ func (a *Agent) getAssets(j *jobState) ([]sandbox.File, error) {
 	var group errgroup.Group
 	group.SetLimit(maxAssetFetchCount)
 	for index, asset := range assets {
-		group.Go(func() (err error) {
+		group.Go(job.GuardPanic(func() (err error) {
 			files[index], err = a.fetchAsset(j, asset)
 			files[index].Name = service.GetAssetName(j.plan, index)
 			return err
-		})
+		}))
 	}
 	if err := group.Wait(); err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
@@ -73,7 +74,15 @@ func (a *Agent) concludeAttempt(t *attempt, outcome *jobpb.Outcome, err error) *
 }
 
 // produceOutcome returns an outcome with the attempt's result.
-func (a *Agent) produceOutcome(t *attempt) (*jobpb.Outcome, error) {
+func (a *Agent) produceOutcome(t *attempt) (outcome *jobpb.Outcome, err error) {
+	err = job.CatchPanic(func() (err error) {
+		outcome, err = a.computeOutcome(t)
+		return err
+	})
+	return outcome, err
+}
+
+func (a *Agent) computeOutcome(t *attempt) (*jobpb.Outcome, error) {
 	if t.task.IsInit {
 		return a.produceInitOutcome(t)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
@@ -63,7 +64,12 @@ func (a *Agent) runBatch(leader *attempt) {
 		return
 	}
 	members := slices.Concat([]*attempt{leader}, leader.followers)
-	results, isDeclined, duration := a.computeBatch(members)
+	var results []sandbox.BatchResult
+	isDeclined, duration := true, time.Duration(0)
+	_ = job.CatchPanic(func() error {
+		results, isDeclined, duration = a.computeBatch(members)
+		return nil
+	})
 	// Each member's duration includes its share of the batch's.
 	share := duration / time.Duration(max(1, len(results)))
 	a.finishShortResults(a.distributeResults(leader, members, results, share, isDeclined))

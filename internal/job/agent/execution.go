@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -58,6 +59,9 @@ type execution struct {
 	// observed is all that decides the result.
 	observed jobresult.Observation
 
+	fileChecks  []fileCheck
+	heldWorkers []heldWorker
+
 	// The fields below exist once startInput has been called.
 	abort        context.CancelCauseFunc
 	inputs       sync.WaitGroup
@@ -78,7 +82,7 @@ func (e *execution) startInput(deliver func(ctx context.Context, commandEnded <-
 	}
 	ctx := e.ctx
 	e.inputs.Go(func() {
-		if err := deliver(ctx, e.commandEnded); err != nil {
+		if err := job.CatchPanic(func() error { return deliver(ctx, e.commandEnded) }); err != nil {
 			e.abort(err)
 		}
 	})
@@ -99,7 +103,10 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 	}
 	e.stdout.output = stageOutput
 	observed := &e.observed
-	observed.Command, observed.Fault = e.runStage(&e.stdout)
+	observed.Fault = job.CatchPanic(func() (err error) {
+		observed.Command, err = e.runStage(&e.stdout)
+		return err
+	})
 	observed.StallDuration = e.stdout.stalls.getDuration()
 	e.finishInputs()
 	if partitions != nil && errors.Is(partitions.err, errLineTooLong) {
@@ -112,9 +119,10 @@ func (e *execution) produceOutput(output io.Writer) (result *jobpb.Result, err e
 		result.PartitionSizes, observed.Fault = partitions.writePartitions(output)
 		result.PartitionChecksums = partitions.computeChecksums()
 	}
-	for index := 0; index < len(e.spools) && observed.Fault == nil && observed.InputFault == nil; index++ {
-		observed.InputFault = e.spools[index].verifyContent()
+	if observed.Fault == nil && observed.InputFault == nil {
+		observed.InputFault = e.verifySpools()
 	}
+	e.releaseWorkers()
 	if e.limiter != nil {
 		e.limiter.finish(observed)
 	}
@@ -398,11 +406,15 @@ func (e *execution) runCommand(key sandboxKey, task sandbox.Task) (*api.TaskErro
 	}
 	e.observed.Timeout = key.limits.Timeout
 	e.attempt.commandStart.Store(new(time.Now()))
-	failure, err := j.commands.runTask(e, box, task)
+	var failure *api.TaskError
+	err = job.CatchPanic(func() (err error) {
+		failure, err = j.commands.runTask(e, box, task)
+		return err
+	})
 	if err != nil {
 		box.Close()
 	} else {
-		e.agent.sandboxes.put(j, key, box)
+		e.releaseSandbox(key, box, task)
 	}
 	return failure, err
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/contextio"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
@@ -41,7 +42,7 @@ func transferFiles(ctx context.Context, count int, transfer func(ctx context.Con
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxFileTransferCount)
 	for index := 0; index < count && groupContext.Err() == nil; index++ {
-		group.Go(func() error { return transfer(groupContext, index) })
+		group.Go(job.GuardPanic(func() error { return transfer(groupContext, index) }))
 	}
 	return cmp.Or(group.Wait(), context.Cause(ctx))
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/imagefile"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/image"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -148,7 +149,10 @@ func (a *Agent) acquireLease(ctx context.Context, source image.Source) (*image.L
 	done := make(chan struct{})
 	a.group.Go(func() {
 		defer close(done)
-		lease, err = a.images.Acquire(leaseContext, source)
+		err = job.CatchPanic(func() (err error) {
+			lease, err = a.images.Acquire(leaseContext, source)
+			return err
+		})
 		context.AfterFunc(ctx, release)
 	})
 	select {

@@ -100,7 +100,7 @@ func (e *execution) openPinnedContent(pinned *metadatapb.PinnedObject) (sandbox.
 	}
 	e.cleanups = append(e.cleanups, func() { _ = file.Close() })
 	prefetchFile(e.ctx, file.Path, source.Size, store.HasSmallWrites)
-	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) error {
+	e.addFileCheck(func(ctx context.Context, commandEnded <-chan struct{}) error {
 		if err := e.verifyPinnedFile(ctx, pinned, file, file.Path, commandEnded); err != nil {
 			return fmt.Errorf("%w: %w", errUnreadable, err)
 		}
@@ -157,11 +157,13 @@ func verifyFile(
 	verifyChunk := func(offset int64) error {
 		length := min(verifyChunkSize, size-offset)
 		if mayHaveBeenRead(handle, offset, length) {
-			return checks.ensureChecked(offset, since, func() error { return file.Verify(ctx, offset, length) })
+			return checks.ensureChecked(offset, since, func() error {
+				return runInSlot(ctx, verificationSlots, func() error { return file.Verify(ctx, offset, length) })
+			})
 		} else if skipsUnread {
 			return nil
 		}
-		return file.VerifyUncached(ctx, offset, length)
+		return runInSlot(ctx, verificationSlots, func() error { return file.VerifyUncached(ctx, offset, length) })
 	}
 	select {
 	case <-time.After(verifyDelay):

@@ -207,9 +207,11 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 	}
 	var response *jobpb.PieceResponse
 	var output *spool
-	run := func(content io.ReaderAt) (err error) {
-		response, output, err = a.runPiece(ctx, j, request, io.NewSectionReader(content, 0, source.Size), nil)
-		return err
+	run := func(content io.ReaderAt) error {
+		return job.CatchPanic(func() (err error) {
+			response, output, err = a.runPiece(ctx, j, request, io.NewSectionReader(content, 0, source.Size), nil)
+			return err
+		})
 	}
 	if source.Size > blob.MaxSmallSize {
 		err = a.readVerified(ctx, id, run)

@@ -6,6 +6,7 @@ package agent
 import (
 	"slices"
 
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 )
@@ -30,7 +31,8 @@ func (a *Agent) startPreparation(j *jobState) bool {
 	j.preparation, j.preparedPhases = jobpb.Preparation_PREPARATION_RUNNING, phases
 	charge, needsInitFiles := a.allocator.acquire(j), plan.Init != "" && !task.IsInit
 	a.group.Go(func() {
-		_ = a.fetchSharedFiles(j, phases, needsInitFiles) // Each attempt repeats what has failed, and reports the error.
+		// Each attempt repeats what has failed, and reports the error.
+		_ = job.CatchPanic(func() error { return a.fetchSharedFiles(j, phases, needsInitFiles) })
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.allocator.release(j, charge)

@@ -44,6 +44,8 @@ type rig struct {
 	// slowNode runs its tasks ten times slower than the others, from slowAfter into a job.
 	slowNode  atomic.Uint32
 	slowAfter atomic.Int64
+	// The next panicCount attempts panic.
+	panicCount atomic.Int64
 	// outputSize, unless zero, is the size to which outputs are padded.
 	outputSize atomic.Int64
 	// runCount counts the tasks that have run, and runDuration sums their times. The other two are in Unix nanoseconds.
@@ -55,6 +57,9 @@ func newRig(t testing.TB, shardCount uint32, nodeCount, tasksPerSecond int) *rig
 	r := &rig{TB: t}
 	taskDuration := rigSlotCount * time.Second / time.Duration(tasksPerSecond)
 	runTask := func(t *attempt, output io.Writer) (*jobpb.Result, error) {
+		if r.panicCount.Load() > 0 && r.panicCount.Add(-1) >= 0 {
+			panic("injected")
+		}
 		start := time.Now()
 		r.firstStart.CompareAndSwap(0, start.UnixNano())
 		isSlowNode := r.slowNode.Load() == uint32(t.output.objects.Member.GetTransport().Self().ID)

@@ -46,12 +46,18 @@ func (e *execution) openSharedObjects(objects []*metadatapb.PinnedObject) (files
 	}
 	copies := make([]*sharedCopy, len(objects))
 	if slices.ContainsFunc(objects, needsCopy) {
-		err = transferFiles(e.ctx, len(objects), func(ctx context.Context, index int) (err error) {
-			if pinned := objects[index]; needsCopy(pinned) {
-				isOnDisk := hasManyObjects || pinned.Object.Blob.Size > blob.MaxSmallSize
-				copies[index], err = e.agent.fetchSharedCopy(ctx, e.plan, pinned, isOnDisk)
+		err = transferFiles(e.ctx, len(objects), func(ctx context.Context, index int) error {
+			fetch := func() (err error) {
+				if pinned := objects[index]; needsCopy(pinned) {
+					isOnDisk := hasManyObjects || pinned.Object.Blob.Size > blob.MaxSmallSize
+					copies[index], err = e.agent.fetchSharedCopy(ctx, e.plan, pinned, isOnDisk)
+				}
+				return err
 			}
-			return err
+			if hasManyObjects {
+				return runInSlot(ctx, rowFetchSlots, fetch)
+			}
+			return fetch()
 		})
 	}
 	files = make([]sandbox.File, len(objects))

@@ -379,7 +379,7 @@ func (a *Agent) sendResponse(j *jobState) {
 	j.started = slices.DeleteFunc(j.started, func(id uint64) bool { return j.attempts[id] == nil })
 	response := &jobpb.ExchangeResponse{
 		Outcomes: j.outcomes, StartedAttempts: j.started, RunningCount: uint32(j.runningCount), Window: uint32(j.reportedWindow),
-		CpuUs: j.unreportedCPUMicroseconds.Swap(0), Fault: a.fault, Preparation: j.preparation,
+		CpuUs: j.unreportedCPUMicroseconds.Swap(0), Fault: a.fault, Preparation: j.preparation, ProcessId: a.processID,
 	}
 	response.TaskIntervalUs = uint32(min(j.meanDuration/time.Duration(max(1, j.runningCount)), time.Hour).Microseconds())
 	if j.waiting != "" && time.Since(j.waitingSince) < waitingLifetime {

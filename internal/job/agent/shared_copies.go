@@ -14,6 +14,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/contextio"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
@@ -176,7 +177,8 @@ func (a *Agent) fetchSharedCopy(
 		go func() {
 			defer close(shared.fetched)
 			defer shared.cancel()
-			if shared.err = a.fillSharedCopy(fetchContext, shared, plan, pinned); shared.err != nil {
+			shared.err = job.CatchPanic(func() error { return a.fillSharedCopy(fetchContext, shared, plan, pinned) })
+			if shared.err != nil {
 				a.copies.discard(shared)
 			}
 		}()
@@ -223,11 +225,11 @@ func (e *execution) presentSharedCopy(shared *sharedCopy, pinned *metadatapb.Pin
 	if file.ModifiedUnixMs = pinned.Object.ModifiedUnixMs; file.Path == "" {
 		return file
 	}
-	e.startInput(func(ctx context.Context, commandEnded <-chan struct{}) (err error) {
+	e.addFileCheck(func(ctx context.Context, commandEnded <-chan struct{}) (err error) {
 		if shared.size > verifyChunkSize {
 			err = e.verifyPinnedFile(ctx, pinned, shared, file.Path, commandEnded)
 		} else if err = waitForClose(ctx, commandEnded); err == nil {
-			err = shared.Verify(ctx, 0, shared.size)
+			err = runInSlot(ctx, verificationSlots, func() error { return shared.Verify(ctx, 0, shared.size) })
 		}
 		if err != nil && ctx.Err() == nil {
 			e.agent.copies.discard(shared)

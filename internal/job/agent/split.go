@@ -177,18 +177,18 @@ func (s *splitRun) runPieces(output io.Writer) error {
 		}
 		slot, err := s.acquireSlot(ctx, run.input == nil)
 		if err == nil {
-			group.Go(func() error {
+			group.Go(job.GuardPanic(func() error {
 				defer active.Release(1)
 				return s.completeRun(ctx, run, previous, slot)
-			})
+			}))
 		}
 		return err
 	}
-	group.Go(func() error {
+	group.Go(job.GuardPanic(func() error {
 		defer close(started)
 		return s.listPieces(ctx, startRun)
-	})
-	group.Go(func() (err error) {
+	}))
+	group.Go(job.GuardPanic(func() (err error) {
 		for number := 1; err == nil; number++ {
 			run, isOpen := <-started
 			if !isOpen {
@@ -200,7 +200,7 @@ func (s *splitRun) runPieces(output io.Writer) error {
 			}
 		}
 		return err
-	})
+	}))
 	err := group.Wait()
 	for _, run := range runs {
 		// Only a failed task has results that were not collected.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/job"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -110,7 +111,7 @@ func (a *Agent) runVerifications(j *jobState) {
 		a.mutex.Unlock()
 
 		start := time.Now()
-		current.err = a.verifySharedFiles(j)
+		current.err = job.CatchPanic(func() error { return a.verifySharedFiles(j) })
 		duration := time.Since(start)
 		close(current.done)
 		for _, callback := range current.callbacks {

@@ -3191,8 +3191,10 @@ type ExchangeResponse struct {
 	// Why outputs cannot commit.
 	Waiting string `protobuf:"bytes,5,opt,name=waiting,proto3" json:"waiting,omitempty"`
 	// Why the node takes no tasks.
-	Fault         string      `protobuf:"bytes,70,opt,name=fault,proto3" json:"fault,omitempty"`
-	Preparation   Preparation `protobuf:"varint,140,opt,name=preparation,proto3,enum=mobula.job.Preparation" json:"preparation,omitempty"`
+	Fault       string      `protobuf:"bytes,70,opt,name=fault,proto3" json:"fault,omitempty"`
+	Preparation Preparation `protobuf:"varint,140,opt,name=preparation,proto3,enum=mobula.job.Preparation" json:"preparation,omitempty"`
+	// Differs after each start of the node. Version 4 sends zero.
+	ProcessId     uint64 `protobuf:"fixed64,141,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3288,6 +3290,13 @@ func (x *ExchangeResponse) GetPreparation() Preparation {
 		return x.Preparation
 	}
 	return Preparation_PREPARATION_UNSPECIFIED
+}
+
+func (x *ExchangeResponse) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
 }
 
 type EndRequest struct {
@@ -4491,7 +4500,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0eunlinked_files\x186 \x01(\fR\runlinkedFiles\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\x12*\n" +
-	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\xd8\x02\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\xf8\x02\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
@@ -4501,7 +4510,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06cpu_us\x18< \x01(\x03R\x05cpuUs\x12\x18\n" +
 	"\awaiting\x18\x05 \x01(\tR\awaiting\x12\x14\n" +
 	"\x05fault\x18F \x01(\tR\x05fault\x12:\n" +
-	"\vpreparation\x18\x8c\x01 \x01(\x0e2\x17.mobula.job.PreparationR\vpreparation\"#\n" +
+	"\vpreparation\x18\x8c\x01 \x01(\x0e2\x17.mobula.job.PreparationR\vpreparation\x12\x1e\n" +
+	"\n" +
+	"process_id\x18\x8d\x01 \x01(\x06R\tprocessId\"#\n" +
 	"\n" +
 	"EndRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"?\n" +

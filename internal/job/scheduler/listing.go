@@ -45,7 +45,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	for shard := range scans {
 		scans[shard] = source.NewScan(shard)
 	}
-	go r.countInputsAfterPause(ctx, scans)
+	go r.runGuarded(func() { r.countInputsAfterPause(ctx, scans) })
 	record, err := r.prepareEnvironment()
 	if err != nil {
 		return err

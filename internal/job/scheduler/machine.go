@@ -200,6 +200,7 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 	n.outstandingCount--
 	if response.Window > 0 {
 		n.fault = response.Fault
+		n.handleProcessID(response.ProcessId)
 	}
 	wasUsable := n.isUsable()
 	n.lastContact, n.isSuspended = m.now, n.fault != ""
@@ -333,11 +334,13 @@ func (m *machine) failSession(n *node) {
 		return // A probe has failed.
 	}
 	n.isSuspended = true
-	for len(n.attempts) > 0 {
+	for index := 0; len(n.attempts) > 0; index++ {
 		a := n.attempts[0].attempt
 		m.removeAttempt(a)
 		m.retryCount++
-		if len(a.task.attempts) == 0 {
+		if mayHaveStarted := a.isStarted || index < n.slotCount; mayHaveStarted {
+			m.placeLostTask(a)
+		} else if len(a.task.attempts) == 0 {
 			m.placeTask(a.task)
 		}
 	}

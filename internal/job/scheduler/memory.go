@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/mobula-store/mobula/internal/job"
 )
 
 const (
@@ -54,7 +56,7 @@ func runWithPermit(ctx context.Context, permits *semaphore.Weighted, run func() 
 		return err
 	}
 	defer permits.Release(1)
-	return run()
+	return job.CatchPanic(run)
 }
 
 func (s taskSpec) estimateSize() int64 { return taskOverheadSize + int64(len(s.payload)) }

@@ -119,7 +119,8 @@ func (s *Scheduler) advanceJobs(ids ...string) {
 		}
 		s.group.Go(func() {
 			for isDone := false; !isDone; isDone = s.queue.endAdvance(id) {
-				if err := s.jobs.AdvanceQueuedJob(s.ctx, id); err != nil && s.ctx.Err() == nil {
+				err := job.CatchPanic(func() error { return s.jobs.AdvanceQueuedJob(s.ctx, id) })
+				if err != nil && s.ctx.Err() == nil {
 					s.logger.Warn("queued job has not started; the next scan tries again", "job", id, "error", err)
 				}
 			}

@@ -107,6 +107,13 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 	return r
 }
 
+// runGuarded calls run, which is the body of one of the job's goroutines. A panic stops the runner.
+func (r *runner) runGuarded(run func()) {
+	if err := job.CatchPanic(func() error { run(); return nil }); err != nil {
+		r.stop(err)
+	}
+}
+
 // post queues event for the loop. It never blocks.
 func (r *runner) post(event func()) { r.events.Push(event) }
 
@@ -231,9 +238,10 @@ func (r *runner) performActions() {
 	}
 	for _, batch := range batches {
 		if r.isRunningInit {
-			go r.commitInit(batch)
+			go r.runGuarded(func() { r.commitInit(batch) })
 		} else {
-			go r.sendBatch(r.stage, batch)
+			stage := r.stage
+			go r.runGuarded(func() { r.sendBatch(stage, batch) })
 		}
 	}
 }
@@ -274,7 +282,12 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 		if r.timeline != nil {
 			r.timeline.recordExchange(r.objects.Member.GetMap().GetNode(node), start, assignmentCount, response)
 		}
-		r.post(func() { r.machine.handleResponse(node, session, response) })
+		hasEnded := err != nil && transport.IsRefusing(node)
+		r.post(func() {
+			if r.machine.handleResponse(node, session, response); hasEnded {
+				r.machine.getNode(node).handleProcessEnd()
+			}
+		})
 	})
 }
 

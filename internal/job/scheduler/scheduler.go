@@ -60,6 +60,8 @@ func (i interruption) getAbortReason(id string) string {
 	switch {
 	case errors.Is(i.cause, metadata.ErrJobRestored):
 		return fmt.Sprintf("%v; submit it again with --reuse %s", metadata.ErrJobRestored, id)
+	case errors.Is(i.cause, job.ErrPanic):
+		return fmt.Sprintf("the job's scheduler has failed with an %v", i.cause)
 	case i.count >= maxInterruptionCount:
 		return fmt.Sprintf("the job was interrupted %d times, the last by: %v", maxInterruptionCount, i.cause)
 	}
@@ -158,7 +160,9 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 		if err == nil {
 			s.advanceJobs(s.queue.listSuccessors(id)...)
 			wait.Pause(s.ctx, cleanupDelay)
-			err = service.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
+			err = job.CatchPanic(func() error {
+				return service.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
+			})
 		}
 		if err != nil && s.ctx.Err() == nil && !errors.Is(context.Cause(r.ctx), errSuperseded) {
 			s.logger.Warn("job interrupted; the next scan resumes it", "job", id, "error", err, "cause", context.Cause(r.ctx))
@@ -177,7 +181,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 func (s *Scheduler) recordInterruption(id string, cause error, runDuration time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	isLongRun := runDuration > maxInterruptedRunDuration && !errors.Is(cause, metadata.ErrJobRestored)
+	isLongRun := runDuration > maxInterruptedRunDuration && !errors.Is(cause, metadata.ErrJobRestored) && !errors.Is(cause, job.ErrPanic)
 	if isLongRun || rpc.IsTransient(cause) || errors.Is(cause, errSuperseded) || errors.Is(cause, errResultsLost) {
 		delete(s.interruptions, id)
 	} else {
@@ -330,7 +334,7 @@ func (s *Scheduler) scanJobs() error {
 	var group errgroup.Group
 	group.SetLimit(maxCleanupCount)
 	for _, record := range cleanups {
-		group.Go(func() error { return service.CleanUp(ctx, s.objects.Metadata, record, time.Now()) })
+		group.Go(job.GuardPanic(func() error { return service.CleanUp(ctx, s.objects.Metadata, record, time.Now()) }))
 	}
 	if time.Since(s.lastSnapshotScan) > snapshotScanInterval {
 		s.lastSnapshotScan = time.Now()

@@ -35,17 +35,18 @@ var errOldSplitResult = errors.New("version 2 has split some inputs, and may hav
 // run claims the job and drives it to a final state. After an error a later claim continues from the rows.
 func (r *runner) run() error {
 	var group sync.WaitGroup
-	group.Go(r.runLoop)
-	group.Go(r.runSender)
-	group.Go(r.watchRights)
-	group.Go(func() {
+	start := func(run func()) { group.Go(func() { r.runGuarded(run) }) }
+	start(r.runLoop)
+	start(r.runSender)
+	start(r.watchRights)
+	start(func() {
 		err := r.claimJob()
 		if err == nil {
 			err = r.writeCheckpoints()
 		}
 		r.stop(err)
 	})
-	err := r.runStages()
+	err := job.CatchPanic(r.runStages)
 	r.stop(err)
 	group.Wait()
 	return err

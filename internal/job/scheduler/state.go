@@ -44,6 +44,8 @@ type task struct {
 	state          taskState
 	discardCount   uint8
 	backoffCount   uint8
+	// crashCount counts the node processes that have ended during an attempt.
+	crashCount uint8
 	// faultyNode has discarded the last attempt.
 	faultyNode rpc.NodeID
 }
@@ -97,6 +99,9 @@ type node struct {
 	isContacted bool
 	// fault is the agent's last report of why it takes no tasks.
 	fault string
+	// processID is that of the last response. lostTasks may have run in the sessions that have failed since.
+	processID uint64
+	lostTasks []*task
 	// preparation is the agent's last report. A node that is preparing gets no task, and is polled.
 	preparation jobpb.Preparation
 	// pendingCount counts the tasks in queue that are still pending.
