@@ -22,6 +22,8 @@ type ImageSource struct {
 	Prefix string
 	// Base is the image that Prefix is added to. The default is the cluster's default image.
 	Base string
+	// SkipsActivation keeps the activation scripts of a conda environment from running on this machine, so the image lacks their variables.
+	SkipsActivation bool
 	// OnWarning, if set, receives each property of the image that will limit its jobs.
 	OnWarning func(message string)
 }
@@ -48,6 +50,7 @@ func (c *Client) AddImage(ctx context.Context, name string, from ImageSource) (*
 	defer file.Close()
 	builder := source.NewBuilder()
 	defer builder.Close()
+	builder.SkipsActivation = from.SkipsActivation
 	if from.Prefix == "" {
 		err = builder.AddLocation(ctx, from.Location, from.Platform)
 	} else {

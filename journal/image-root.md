@@ -53,6 +53,8 @@ find its libraries, and the promise of an image is that it runs as it does elsew
 The first replacement failed every task on a host without gawk. On a fresh machine that failed all 200,000 tasks of the main job, which runs no awk; no test saw it, because CI installs gawk.
 Now `awk` is a script there that names the cause and aborts. A plain exit status could be ignored by a user's script, and a crash cannot.
 
+An image's own mawk stayed a warning at `image add`, which the users of a default or shared image never saw. See [E6](bugs/e6-image-awk-printed-wrong-sums.md).
+
 ## The image's bash
 
 The inserted checks were written against bash 5.2, and an image may have any. The tests of package `shell` ran with other builds:

@@ -53,6 +53,7 @@ a root file system (directory or tar), or docker://REFERENCE. Temporary files go
 	flags := command.Flags()
 	flags.StringVar(&source.Prefix, "prefix", "",
 		"add the conda environment or other installation in `DIRECTORY`, at its own absolute path, with its bin first on PATH")
+	flags.BoolVar(&source.SkipsActivation, "no-activation", false, "run no activation script of a conda environment, and leave out its variables")
 	flags.StringVar(&source.Base, "base", "", "add --prefix to `IMAGE`, or to host (default: the cluster's default image)")
 	flags.StringVar(&source.Platform, "platform", "",
 		"expect a container image for `linux/ARCHITECTURE` (default: this machine's on Linux, otherwise amd64)")

@@ -83,7 +83,7 @@ func (c *Config) GetSearchPath(defaultPath string) string {
 	}
 	for _, assignment := range c.Environment {
 		if value, isPath := strings.CutPrefix(assignment, "PATH="); isPath {
-			defaultPath = value
+			defaultPath = strings.ReplaceAll(value, DefaultPathMarker, defaultPath)
 		}
 	}
 	return strings.Join(append(directories, defaultPath), ":")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -26,6 +25,10 @@ const (
 type Builder struct {
 	files  *tree.Tree
 	config imagefile.Config
+	// brokenLinks are those of a prefix that hold no program or library, and whose targets the image lacks.
+	brokenLinks []string
+	// SkipsActivation makes AddPrefix run no activation script of a conda environment.
+	SkipsActivation bool
 }
 
 // NewBuilder returns an empty Builder. The caller must close it.
@@ -48,6 +51,9 @@ func (b *Builder) AddLocation(ctx context.Context, location, platformText string
 	}
 	if err == nil && b.files.IsEmpty() {
 		err = errors.New("it has no files")
+	}
+	if err == nil {
+		err = b.addApptainerEnvironment()
 	}
 	if err != nil {
 		return fmt.Errorf("import %s: %w", location, err)
@@ -110,35 +116,25 @@ func ListPrefixPaths(directory string) ([]string, error) {
 // AddPrefix adds the installation at the paths that ListPrefixPaths has returned.
 func (b *Builder) AddPrefix(ctx context.Context, paths []string) error {
 	prefix := paths[0]
+	if _, err := os.Stat(prefix + "/conda-meta"); err == nil {
+		b.setEnvironment(append(b.config.Environment, "CONDA_PREFIX="+prefix))
+		// The scripts may change files of the prefix, so they precede the walk.
+		if err := b.activateConda(ctx, prefix); err != nil {
+			return fmt.Errorf("activate %s (--no-activation leaves that out): %w", prefix, err)
+		}
+	}
 	if err := b.files.AddDirectory(ctx, prefix, paths, nil); err != nil {
 		return err
 	}
 	earlier := slices.DeleteFunc(b.config.Prefixes, func(other string) bool { return slices.Contains(paths, other) })
 	b.config.Prefixes = slices.Concat(paths, earlier)
-	if b.files.Exists(prefix + "/conda-meta") {
-		b.setEnvironment(append(b.config.Environment, "CONDA_PREFIX="+prefix))
-	}
-	if b.config.IsOnHost {
-		return nil
-	}
-	// PATH would lead past a broken link, to another program of that name.
-	programs, err := os.ReadDir(prefix + "/bin")
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, program := range programs {
-		name := prefix + "/bin/" + program.Name()
-		if target, err := filepath.EvalSymlinks(name); err == nil && !b.files.Exists(name) {
-			return fmt.Errorf("%s leads to %s, which neither the prefix nor its base image has", name, target)
-		}
-	}
-	return nil
+	return b.checkLinks(paths)
 }
 
 // Write writes the image, and returns its digest.
 func (b *Builder) Write(ctx context.Context, output io.Writer) (digest string, err error) {
 	if !b.config.IsOnHost {
-		b.config.BashPath, _ = b.files.FindProgram(systemPath+":"+b.config.GetSearchPath(""), "bash")
+		b.config.BashPath = b.files.FindProgram(systemPath+":"+b.config.GetSearchPath(""), "bash")
 	}
 	return b.files.Write(ctx, output, tree.WriteOptions{Config: b.config})
 }
@@ -148,11 +144,8 @@ func (b *Builder) ListWarnings() (warnings []string) {
 	if b.config.BashPath == "" && !b.config.IsOnHost {
 		warnings = append(warnings, "the image has no bash, so it runs only plain pipelines of programs")
 	}
-	if _, fileName := b.files.FindProgram(b.config.GetSearchPath(systemPath), "awk"); fileName == "mawk" {
-		warnings = append(
-			warnings,
-			"the image's awk is mawk, some builds of which print integers above 2^31 wrongly; install gawk",
-		)
+	if len(b.brokenLinks) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d links, such as %s, lead to files that the image lacks", len(b.brokenLinks), b.brokenLinks[0]))
 	}
 	return warnings
 }

@@ -53,6 +53,8 @@ func (b *Builder) addLocal(ctx context.Context, location string, platform v1.Pla
 			_, err := root.Lstat(name)
 			return err == nil
 		}
+	} else if isSIF(file) {
+		return errors.New("it is a SIF file; convert it with `apptainer build --sandbox DIRECTORY FILE`, and add that directory")
 	} else if err := readDecompressed(ctx, file, io.Discard, members.AddArchive); err != nil {
 		return fmt.Errorf("read it as a tar archive: %w", err)
 	}
@@ -67,6 +69,14 @@ func (b *Builder) addLocal(ctx context.Context, location string, platform v1.Pla
 		return b.files.AddDirectory(ctx, location, []string{"/"}, tree.KernelDirectories)
 	}
 	return nil
+}
+
+// isSIF looks for the magic number of Apptainer's format, which follows a launch line of 32 bytes.
+func isSIF(file *os.File) bool {
+	const magic = "SIF_MAGIC"
+	header := make([]byte, len(magic))
+	_, err := file.ReadAt(header, 32)
+	return err == nil && string(header) == magic
 }
 
 func (s localStore) getBlob(name string, digest v1.Hash) blob {

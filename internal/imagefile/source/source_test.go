@@ -143,17 +143,21 @@ func TestLayersAreFlattened(t *testing.T) {
 		"opaque marker after its siblings": {
 			[]string{"a/b/old=1", "a/c=2"}, []string{"a/b/new=3", "a/.wh..wh..opq="}, []string{"a/", "a/b/", "a/b/new=3"},
 		},
-		"opaque root":            {[]string{"a=1"}, []string{".wh..wh..opq=", "b=2"}, []string{"b=2"}},
-		"directory over others":  {[]string{"a=1", "b -> c", "c/d=2"}, []string{"a/", "b/", "c/"}, []string{"a/", "b/", "c/", "c/d=2"}},
-		"file over a directory":  {[]string{"a/b=1"}, []string{"a=2", "a/.wh.b="}, []string{"a=2"}},
-		"file over a link":       {[]string{"a -> b", "b=1"}, []string{"a=2"}, []string{"a=2", "b=1"}},
-		"link over a directory":  {[]string{"a/x=1", "b/x=2"}, []string{"a -> b", "a/.wh.x="}, []string{"a -> b", "b/", "b/x=2"}},
-		"entries below a link":   {[]string{"l -> u/l", "u/l/x=1"}, []string{"l/y=2", "l/.wh.x="}, []string{"l -> u/l", "u/", "u/l/", "u/l/y=2"}},
-		"links stay in the root": {[]string{"a -> /etc", "b -> ../../x"}, []string{"a/p=1", "/b/q=2"}, []string{"a -> /etc", "b -> ../../x", "etc/", "etc/p=1", "x/", "x/q=2"}},
-		"hard links":             {[]string{"z=1", "y => z"}, []string{"a => ./z", "z=2"}, []string{"a=1", "y => a", "z=2"}},
-		"removed link target":    {[]string{"a=1", "b => a"}, []string{".wh.a="}, []string{"b=1"}},
-		"devices":                {[]string{"a=1", "dev/x=2"}, []string{"a!", "b => a", "dev/null!"}, []string{"dev/"}},
-		"setuid":                 {nil, []string{"su*=1"}, []string{"su*=1"}},
+		"opaque root":           {[]string{"a=1"}, []string{".wh..wh..opq=", "b=2"}, []string{"b=2"}},
+		"directory over others": {[]string{"a=1", "b -> c", "c/d=2"}, []string{"a/", "b/", "c/"}, []string{"a/", "b/", "c/", "c/d=2"}},
+		"file over a directory": {[]string{"a/b=1"}, []string{"a=2", "a/.wh.b="}, []string{"a=2"}},
+		"file over a link":      {[]string{"a -> b", "b=1"}, []string{"a=2"}, []string{"a=2", "b=1"}},
+		"link over a directory": {[]string{"a/x=1", "b/x=2"}, []string{"a -> b", "a/.wh.x="}, []string{"a -> b", "b/", "b/x=2"}},
+		"entries below a link":  {[]string{"l -> u/l", "u/l/x=1"}, []string{"l/y=2", "l/.wh.x="}, []string{"l -> u/l", "u/", "u/l/", "u/l/y=2"}},
+		"whiteout before the directory that replaces a link": {
+			[]string{"l -> v", "v/x=1"}, []string{"l/.wh..wh..opq=", "l/.wh.x=", "l/", "l/y=2"}, []string{"l/", "l/y=2", "v/", "v/x=1"},
+		},
+		"entry below a removed link": {[]string{"l -> v", "v/x=1"}, []string{".wh.l=", "l/y=2"}, []string{"l/", "l/y=2", "v/", "v/x=1"}},
+		"links stay in the root":     {[]string{"a -> /etc", "b -> ../../x"}, []string{"a/p=1", "/b/q=2"}, []string{"a -> /etc", "b -> ../../x", "etc/", "etc/p=1", "x/", "x/q=2"}},
+		"hard links":                 {[]string{"z=1", "y => z"}, []string{"a => ./z", "z=2"}, []string{"a=1", "y => a", "z=2"}},
+		"removed link target":        {[]string{"a=1", "b => a"}, []string{".wh.a="}, []string{"b=1"}},
+		"devices":                    {[]string{"a=1", "dev/x=2"}, []string{"a!", "b => a", "dev/null!"}, []string{"dev/"}},
+		"setuid":                     {nil, []string{"su*=1"}, []string{"su*=1"}},
 	} {
 		require.Equal(
 			t,
@@ -184,6 +188,7 @@ func TestInvalidArchivesAreRejected(t *testing.T) {
 		"unexpected EOF":             complete[:512],
 		"invalid tar header":         bytes.Repeat([]byte("text"), 1000),
 		"limit of 256 GiB":           oversized.Bytes(),
+		"it is a SIF file":           []byte("#!/usr/bin/env run-singularity\n\x00SIF_MAGIC\x00"),
 		"invalid checksum":           compressed.Bytes(),
 	} {
 		_, err := importLocation(t, writeTemporaryFile(t, archive))

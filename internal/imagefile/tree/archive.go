@@ -2,6 +2,7 @@ package tree
 
 import (
 	"archive/tar"
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -21,10 +22,15 @@ const (
 type countingReader struct {
 	reader io.Reader
 	count  int64
+	// zerosStart is the offset from which all bytes were zero.
+	zerosStart int64
 }
 
 func (r *countingReader) Read(data []byte) (int, error) {
 	count, err := r.reader.Read(data)
+	if size := len(bytes.TrimRight(data[:count], "\x00")); size > 0 {
+		r.zerosStart = r.count + int64(size)
+	}
 	r.count += int64(count)
 	return count, err
 }
@@ -42,16 +48,21 @@ func (t *Tree) AddArchive(source io.Reader) error {
 func (t *Tree) AddLayer(source io.Reader) error {
 	t.layer++
 	_, err := t.addMembers(source, true)
+	for _, name := range t.linkedWhiteouts {
+		_ = t.applyWhiteout(name, findInLowerLayers) // Its directory may be absent.
+	}
+	t.linkedWhiteouts = nil
 	return err
 }
 
 func (t *Tree) addMembers(source io.Reader, isLayer bool) (hasEndMarker bool, err error) {
 	counter := &countingReader{reader: source}
 	for archive := tar.NewReader(counter); ; {
-		contentEnd := counter.count
+		headerStart := (counter.count + tarBlockSize - 1) / tarBlockSize * tarBlockSize
 		header, err := archive.Next()
 		if err == io.EOF { //nolint:errorlint // A wrapped EOF is a truncated source, not its end.
-			return counter.count-contentEnd >= tarBlockSize, nil
+			// The reader also reports an ordinary end after an extended header.
+			return counter.zerosStart <= headerStart && counter.count >= headerStart+tarBlockSize, nil
 		} else if err != nil && !errors.Is(err, tar.ErrInsecurePath) {
 			return false, fmt.Errorf("read a tar header: %w", err)
 		}
@@ -81,8 +92,10 @@ func (t *Tree) addMember(header *tar.Header, content io.Reader, isLayer bool) er
 	case name == "." || header.Typeflag == tar.TypeXGlobalHeader:
 		return t.countEntry(0)
 	case isLayer && strings.HasPrefix(path.Base(name), whiteoutPrefix):
-		t.applyWhiteout(name)
-		return errors.Join(t.countEntry(0), t.countContent(header.Size))
+		if errors.Is(t.applyWhiteout(name, findWithoutLinks), errTooManyLinks) {
+			t.linkedWhiteouts = append(t.linkedWhiteouts, strings.Clone(name))
+		}
+		return errors.Join(t.countEntry(len(name)), t.countContent(header.Size))
 	}
 	member, err := t.readMember(header, content)
 	if err != nil {
@@ -140,8 +153,8 @@ func (t *Tree) findLinkedInode(target string) (*inode, error) {
 }
 
 // applyWhiteout removes entries of lower layers only, so its position in its layer does not matter.
-func (t *Tree) applyWhiteout(name string) {
-	parent, _, err := t.resolvePath(path.Dir(name), findInLowerLayers)
+func (t *Tree) applyWhiteout(name string, mode resolveMode) error {
+	parent, _, err := t.resolvePath(path.Dir(name), mode)
 	switch baseName := path.Base(name); {
 	case err != nil:
 	case baseName == opaqueName:
@@ -149,6 +162,7 @@ func (t *Tree) applyWhiteout(name string) {
 	default:
 		t.pruneChild(parent, strings.TrimPrefix(baseName, whiteoutPrefix))
 	}
+	return err
 }
 
 func (t *Tree) pruneChildren(parent *node) {

@@ -9,7 +9,9 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/mobula-store/mobula/internal/imagefile"
@@ -47,6 +49,8 @@ type Tree struct {
 	root  *node
 	spool spool
 	layer int
+	// linkedWhiteouts have a link in their path. They wait for the end of their layer, which may replace that link.
+	linkedWhiteouts []string
 	// The counts include what a later entry has replaced, so they bound time, memory and the spool.
 	entryCount, contentBytes, textBytes int64
 }
@@ -106,6 +110,8 @@ const (
 	createDirectories
 	// findInLowerLayers does not follow the current layer's links, which replace the directory of a whiteout.
 	findInLowerLayers
+	// findWithoutLinks fails with errTooManyLinks at the first link.
+	findWithoutLinks
 )
 
 var errTooManyLinks = errors.New("too many levels of symbolic links")
@@ -138,7 +144,7 @@ func (t *Tree) resolvePath(name string, mode resolveMode) (found *node, baseName
 		case mode == findInLowerLayers && child.layer == t.layer:
 			return nil, "", fs.ErrNotExist
 		default:
-			if linkCount++; linkCount > maxFollowedLinkCount {
+			if linkCount++; linkCount > maxFollowedLinkCount || mode == findWithoutLinks {
 				return nil, "", errTooManyLinks
 			}
 			if path.IsAbs(child.target) {
@@ -162,6 +168,15 @@ func (t *Tree) Exists(name string) bool {
 	return err == nil
 }
 
+// ListNames returns the sorted entries of the directory that name leads to, if there is one.
+func (t *Tree) ListNames(name string) []string {
+	found, _, err := t.resolvePath(name, findExisting)
+	if err != nil {
+		return nil
+	}
+	return slices.Sorted(maps.Keys(found.children))
+}
+
 // IsEmpty reports whether the root has no entry.
 func (t *Tree) IsEmpty() bool { return len(t.root.children) == 0 }
 
@@ -174,14 +189,14 @@ func (t *Tree) Open(name string) (io.ReadCloser, error) {
 	return found.open()
 }
 
-// FindProgram searches the absolute directories of a PATH value. It also returns the file's name behind any links.
-func (t *Tree) FindProgram(searchPath, name string) (programPath, fileName string) {
+// FindProgram searches the absolute directories of a PATH value.
+func (t *Tree) FindProgram(searchPath, name string) string {
 	for directory := range strings.SplitSeq(searchPath, ":") {
-		programPath = path.Join(directory, name)
-		found, fileName, _ := t.resolvePath(programPath, findExisting)
+		programPath := path.Join(directory, name)
+		found, _, _ := t.resolvePath(programPath, findExisting)
 		if path.IsAbs(directory) && found.isRegularFile() && found.mode&0o111 != 0 {
-			return programPath, fileName
+			return programPath
 		}
 	}
-	return "", ""
+	return ""
 }

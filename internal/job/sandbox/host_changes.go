@@ -10,6 +10,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/imagefile"
 )
 
 // toolRecordName is a file in Config.Directory that lists the tool directories with their inodes. Its modification time
@@ -49,7 +51,7 @@ func (m *Manager) FindHostChange() (lastChange time.Time, err error) {
 	if lastChange, err = m.recordToolDirectories(); err != nil {
 		return lastChange, err
 	}
-	roots := expandPatterns(systemPatterns)
+	roots := expandPatterns(imagefile.HostPatterns)
 	for _, directory := range m.config.ToolDirectories {
 		roots = append(roots, resolveHostPath(directory))
 	}

@@ -18,6 +18,7 @@ import (
 	securejoin "github.com/cyphar/filepath-securejoin"
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/imagefile"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
@@ -293,7 +294,7 @@ func listRootAssignments(root *sandboxpb.Root, searchPath string) (assignments [
 		case !hasValue || strings.Contains(string(assignment), "\x00"):
 		case strings.HasPrefix(name, "MOBULA_") || slices.Contains([]string{"HOME", "PWD", "TMPDIR", "LC_ALL"}, name):
 		case name == "PATH":
-			searchPath = value
+			searchPath = strings.ReplaceAll(value, imagefile.DefaultPathMarker, searchPath)
 		default:
 			assignments = append(assignments, string(assignment))
 		}

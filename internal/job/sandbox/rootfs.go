@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/imagefile"
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
@@ -42,13 +43,6 @@ const (
 	readOnlyAttributes = unix.MOUNT_ATTR_RDONLY | unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 	writableAttributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV
 )
-
-// systemPatterns match the host's programs, and the configuration without which they do not start.
-var systemPatterns = []string{
-	"/usr", "/bin", "/sbin", "/lib", "/lib32", "/lib64",
-	"/etc/alternatives", "/etc/ld.so.cache", "/etc/os-release",
-	"/etc/R", "/etc/fonts", "/etc/java*", "/etc/perl", "/etc/python3*", "/etc/matplotlibrc",
-}
 
 var generatedFiles = map[string]string{
 	"/etc/passwd":        fmt.Sprintf("task:x:%d:%[1]d::%s:/bin/bash\nnobody:x:65534:65534::/:/bin/false\n", taskID, workPath),
@@ -166,6 +160,7 @@ func enterRoot(root *sandboxpb.Root) error {
 		b.hidePath(string(path))
 	}
 	b.addPrefixes(root)
+	b.guardPrograms(root)
 	b.apply(runnerPath, func(path string) error { return os.Chmod(path, 0) })
 	b.apply("/", func(path string) error {
 		if err := unix.Chdir(path); err != nil {
@@ -182,7 +177,7 @@ func enterRoot(root *sandboxpb.Root) error {
 }
 
 func (b *rootBuilder) addSystem() {
-	for _, pattern := range systemPatterns {
+	for _, pattern := range imagefile.HostPatterns {
 		paths, _ := filepath.Glob(pattern)
 		for _, path := range paths {
 			if destination, err := os.Readlink(path); err == nil {

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/imagefile"
 )
 
 // initialSpareInterval spreads a starting node's spares, since building them takes locks of the whole kernel.
@@ -36,7 +38,7 @@ type spareStock struct {
 func (m *Manager) describeMountSources() string {
 	description, _ := os.ReadFile("/proc/self/mountinfo")
 	binPaths := filepath.SplitList(systemPathValue)
-	for _, path := range slices.Concat(expandPatterns(systemPatterns), m.config.ToolDirectories, binPaths) {
+	for _, path := range slices.Concat(expandPatterns(imagefile.HostPatterns), m.config.ToolDirectories, binPaths) {
 		var status unix.Stat_t
 		_ = unix.Stat(path, &status) // An absent path is described by zeros.
 		description = fmt.Appendln(description, path, status.Dev, status.Ino, status.Ctim)

@@ -1,0 +1,102 @@
+package source
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/imagefile"
+)
+
+// activationScript prints the variables after its arguments have run. Like conda, it ignores their statuses.
+const activationScript = `for _script; do . "$_script"; done >&2; command -p env -0`
+
+// taskHomeDirectory replaces the temporary $HOME of the scripts in their values.
+const taskHomeDirectory = "/work"
+
+// activateConda adds the variables that `conda activate` would set for prefix.
+func (b *Builder) activateConda(ctx context.Context, prefix string) error {
+	if b.SkipsActivation {
+		return nil
+	}
+	assignments, err := readCondaVariables(prefix)
+	if err != nil {
+		return err
+	}
+	b.setEnvironment(append(b.config.Environment, assignments...))
+	scripts := listLocalFiles(prefix, "etc/conda/activate.d/*.sh")
+	if len(scripts) == 0 {
+		return nil
+	}
+	home, err := os.MkdirTemp("", "mobula-activation-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(home)
+	command := exec.CommandContext(ctx, "bash", append([]string{"-c", activationScript, "bash"}, scripts...)...)
+	command.Dir, command.Env = home, append(slices.Clone(b.config.Environment), "HOME="+home, "PATH="+prefix+"/bin:"+systemPath)
+	var stderr bytes.Buffer
+	command.Stderr = &stderr
+	output, err := command.Output()
+	if err != nil || len(output) == 0 {
+		return errors.Join(fmt.Errorf("a script of etc/conda/activate.d has ended the shell: %.1000q", &stderr), err)
+	}
+	basePath := (&imagefile.Config{Environment: b.config.Environment}).GetSearchPath(imagefile.DefaultPathMarker)
+	assignments = b.config.Environment
+	for assignment := range strings.SplitSeq(strings.TrimSuffix(string(output), "\x00"), "\x00") {
+		name, _, _ := strings.Cut(assignment, "=")
+		if slices.Contains(command.Env, assignment) || slices.Contains([]string{"_", "SHLVL", "PWD", "OLDPWD"}, name) {
+			continue
+		}
+		if name == "PATH" {
+			assignment = strings.Replace(assignment, prefix+"/bin:"+systemPath, basePath, 1)
+		}
+		assignments = append(assignments, strings.ReplaceAll(assignment, home, taskHomeDirectory))
+	}
+	b.setEnvironment(assignments)
+	return nil
+}
+
+func listLocalFiles(directory, pattern string) (paths []string) {
+	names, _ := fs.Glob(os.DirFS(directory), pattern) // The pattern is valid.
+	for _, name := range names {
+		paths = append(paths, filepath.Join(directory, name))
+	}
+	return paths
+}
+
+// readCondaVariables returns the variables of packages, and then those of `conda env config vars`.
+func readCondaVariables(prefix string) (assignments []string, err error) {
+	const unsetValue = "***unset***"
+	var state struct {
+		Variables map[string]string `json:"env_vars"`
+	}
+	statePaths := listLocalFiles(prefix, "conda-meta/state")
+	for _, path := range append(listLocalFiles(prefix, "etc/conda/env_vars.d/*"), statePaths...) {
+		document := any(&state.Variables)
+		if slices.Contains(statePaths, path) {
+			document = &state
+		}
+		content, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(content, document)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	for name, value := range state.Variables {
+		if value != unsetValue {
+			assignments = append(assignments, name+"="+value)
+		}
+	}
+	return assignments, nil
+}

@@ -1,0 +1,105 @@
+package source
+
+import (
+	"archive/tar"
+	"bytes"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/imagefile/imagetest"
+)
+
+func TestArchiveThatIsCutAtAnyBlockIsRejected(t *testing.T) {
+	for _, format := range []tar.Format{tar.FormatPAX, tar.FormatGNU} {
+		var archive bytes.Buffer
+		writer := tar.NewWriter(&archive)
+		// The terminator of a GNU name of 512 bytes has a block of zeros to itself, and so has the content.
+		for _, name := range []string{"a", strings.Repeat("directory/", 51) + "bb", strings.Repeat("c", 200)} {
+			require.NoError(t, writer.WriteHeader(&tar.Header{Name: name, Size: 1000, Format: format}))
+			_, err := writer.Write(make([]byte, 1000))
+			require.NoError(t, err)
+		}
+		require.NoError(t, writer.Flush())
+		contentSize := archive.Len()
+		require.NoError(t, writer.Close())
+		requireImport(t, writeTemporaryFile(t, archive.Bytes()))
+		for size := 256; size <= contentSize; size += 256 {
+			_, err := importLocation(t, writeTemporaryFile(t, archive.Bytes()[:size]))
+			require.Error(t, err, "%v, %d bytes", format, size)
+		}
+	}
+}
+
+func importPrefixOnHost(t *testing.T, prefix string, skipsActivation bool) (image builtImage, warnings []string, err error) {
+	image, err = buildImage(t, func(builder *Builder) error {
+		builder.UseHost()
+		builder.SkipsActivation = skipsActivation
+		err := builder.AddPrefix(t.Context(), []string{prefix})
+		warnings = builder.ListWarnings()
+		return err
+	})
+	return image, warnings, err
+}
+
+func TestLinkOfAPrefixOnTheHostMustWorkInATask(t *testing.T) {
+	parent := t.TempDir()
+	prefix := parent + "/env"
+	imagetest.WriteFile(t, parent+"/outside", "")
+	require.NoError(t, os.Symlink("/bin/sh", parent+"/shim"))
+	for _, directory := range []string{"bin", "lib/python", "share"} {
+		require.NoError(t, os.MkdirAll(prefix+"/"+directory, 0o755))
+	}
+	for name, target := range map[string]string{"bin/sh": "/bin/sh", "bin/alias": "sh", "bin/broken": "absent", "lib64": "lib", "share/data": "../../outside"} {
+		require.NoError(t, os.Symlink(target, prefix+"/"+name))
+	}
+	_, warnings, err := importPrefixOnHost(t, prefix, false)
+	require.NoError(t, err)
+	require.Equal(t, []string{"1 links, such as " + prefix + "/share/data, lead to files that the image lacks"}, warnings)
+	for name, target := range map[string]string{"bin/tool": parent + "/outside", "bin/shell": "../../shim", "lib/python/numpy": "../../share/data"} {
+		require.NoError(t, os.Symlink(target, prefix+"/"+name))
+		_, _, err := importPrefixOnHost(t, prefix, false)
+		require.ErrorContains(t, err, prefix+"/"+name+" leads to")
+		require.NoError(t, os.Remove(prefix+"/"+name))
+	}
+}
+
+func TestImageHasTheVariablesOfCondaActivation(t *testing.T) {
+	prefix := t.TempDir()
+	imagetest.WriteFile(t, prefix+"/conda-meta/state", `{"env_vars": {"THREADS": "4", "REMOVED": "***unset***"}}`)
+	imagetest.WriteFile(t, prefix+"/etc/conda/env_vars.d/tool.json", `{"THREADS": "1", "MODE": "fast"}`)
+	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/a.sh", "echo activating; export DATA=$CONDA_PREFIX/$MODE CACHE=$HOME/cache; false")
+	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/b.sh", "export PATH=$PATH:$DATA/scripts; LOCAL=1")
+	image, _, err := importPrefixOnHost(t, prefix, false)
+	require.NoError(t, err)
+	require.Equal(t, []string{
+		"CACHE=/work/cache", "CONDA_PREFIX=" + prefix, "DATA=" + prefix + "/fast", "MODE=fast", "PATH=$PATH:" + prefix + "/fast/scripts", "THREADS=4",
+	}, image.config.Environment)
+	require.Equal(t, prefix+"/bin:/bin:"+prefix+"/fast/scripts", image.config.GetSearchPath("/bin"))
+
+	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/c.sh", "exit 0")
+	_, _, err = importPrefixOnHost(t, prefix, false)
+	require.ErrorContains(t, err, "has ended the shell")
+	image, _, err = importPrefixOnHost(t, prefix, true)
+	require.NoError(t, err)
+	require.Equal(t, []string{"CONDA_PREFIX=" + prefix}, image.config.Environment)
+}
+
+func TestImageHasTheEnvironmentOfApptainer(t *testing.T) {
+	importScript := func(script string) (builtImage, error) {
+		return importLocation(t, writeTemporaryFile(t, imagetest.BuildArchive(t,
+			".singularity.d/env/10-docker2singularity.sh=#!/bin/sh\nexport LANG=\"${LANG:-\"C.UTF-8\"}\"\n",
+			".singularity.d/env/90-environment.sh="+script,
+			".singularity.d/env/99-base.sh=if true; then PS1=x; fi",
+		)))
+	}
+	image, err := importScript("ROOT=/opt/tool EMPTY=\nPATH=$ROOT/bin:$PATH\nDATA=$ROOT/data\nexport DATA EMPTY")
+	require.NoError(t, err)
+	require.Equal(t, []string{"DATA=/opt/tool/data", "EMPTY=", "LANG=C.UTF-8", "PATH=/opt/tool/bin:$PATH"}, image.config.Environment)
+	for _, script := range []string{". /opt/conda/etc/profile.d/conda.sh", "export A=$(hostname)", "if true; then export A=1; fi", "export -n LANG"} {
+		_, err := importScript("\n" + script)
+		require.ErrorContains(t, err, "line 2 of /.singularity.d/env/90-environment.sh", script)
+	}
+}

@@ -1,0 +1,18 @@
+# E9: a conda image lacked the variables of its activation
+
+**Found by** a model's review of the documents.
+
+**Symptom.** A tool that finds its data or its Java through such a variable behaved differently in a task, without an error.
+
+**Fix.** `image add` runs `etc/conda/activate.d/*.sh` in bash, with an empty environment but the base's, and stores what they export. It also reads `etc/conda/env_vars.d` and `conda-meta/state`.
+
+| Rejected | Why |
+| --- | --- |
+| Source the scripts in each task | R's script runs `R CMD javareconf`, which writes to the prefix. Each task would pay for it, and the fast paths would be lost |
+| Interpret only assignments, as for Apptainer | The compilers' scripts, which R depends on, call programs, so most environments would be refused |
+
+**Cost.** The scripts run with the rights of whoever adds the image, and the digest of an environment with such scripts changes. `--no-activation` gives the earlier image.
+
+**What stays.** Files have one fixed time, as the manual says. A directory that a script puts first in `PATH` follows the prefix's `bin`.
+
+**Test.** `TestImageHasTheVariablesOfCondaActivation`.
