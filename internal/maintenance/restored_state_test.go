@@ -9,9 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/object"
 )
 
 func TestRemovalOfANodeThatIsDownIsRefusedWhileASalvageIsPending(t *testing.T) {
@@ -43,4 +46,21 @@ func TestLeaderAuditsItsShardAgainAfterEachRestore(t *testing.T) {
 		term.Store(generation<<generationShift | 1)
 		f.waitForCopies(oneCopyPerSite)
 	}
+}
+
+func TestRollbackFailsAWriteInFlightToABucketThatItRemoves(t *testing.T) {
+	f, directory := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true}), t.TempDir()
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	require.NoError(t, f.client.CreateBucket(f.ctx, "later"))
+	later := f.objects.Member.GetMap().GetBucket("later")
+	f.restoreAllGroups(directory)
+	writeObject := func(bucket *clusterpb.Bucket) error {
+		writer := f.objects.NewWriter(f.ctx, bucket, "key", object.WriteOptions{})
+		defer writer.Close()
+		_, err := writer.CommitObject(&metadatapb.Attributes{}, nil)
+		return err
+	}
+	f.waitUntil(func(c *assert.CollectT) { assert.NoError(c, writeObject(f.bucket)) })
+	require.ErrorIs(t, writeObject(later), object.ErrNoSuchBucket)
 }

@@ -266,7 +266,13 @@ func buildInstallRequest(backup *api.Backup, group consensus.GroupID,
 	if err := saved.UnmarshalVT(backup.Groups[group].StagedWrites); err != nil {
 		return nil, rpc.Errorf(rpc.Invalid, "staged_writes of %s is damaged: %w", topology.FormatGroup(group), err)
 	}
-	saved.Id, saved.Index = id, backup.Groups[group].Index
+	saved.Id, saved.Index, saved.FencedGenerations = id, backup.Groups[group].Index, map[uint64]uint64{}
+	// A request in flight may name a bucket that the restored map lacks. The other buckets get a new generation.
+	for _, row := range mapAmendment.Known.GetRows() {
+		if bucket := row.GetBucket(); bucket != nil && !mapAmendment.KeepsLaterBuckets {
+			saved.FencedGenerations[bucket.Id] = bucket.Generation
+		}
+	}
 	request.Amendment, err = saved.MarshalVT()
 	return request, err
 }

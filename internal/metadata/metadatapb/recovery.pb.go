@@ -209,9 +209,11 @@ type Backup struct {
 	// Set in answers only: the staged writes up to index that are undecided.
 	UndecidedWrites []*blobpb.WriteID `protobuf:"bytes,12,rep,name=undecided_writes,json=undecidedWrites,proto3" json:"undecided_writes,omitempty"`
 	// The shard's time when the backup began.
-	BegunMs       int64 `protobuf:"varint,110,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BegunMs int64 `protobuf:"varint,110,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
+	// Set in the argument of a restore only: the generation up to which each bucket ID is fenced.
+	FencedGenerations map[uint64]uint64 `protobuf:"bytes,111,rep,name=fenced_generations,json=fencedGenerations,proto3" json:"fenced_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -333,6 +335,13 @@ func (x *Backup) GetBegunMs() int64 {
 		return x.BegunMs
 	}
 	return 0
+}
+
+func (x *Backup) GetFencedGenerations() map[uint64]uint64 {
+	if x != nil {
+		return x.FencedGenerations
+	}
+	return nil
 }
 
 // RestoreCheck is the result of the last scan of a restored shard's records.
@@ -657,7 +666,7 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\rRestoredWrite\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
-	"\x04blob\x18\x03 \x01(\v2\x11.mobula.blob.BlobR\x04blob\"\xca\x03\n" +
+	"\x04blob\x18\x03 \x01(\v2\x11.mobula.blob.BlobR\x04blob\"\xef\x04\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x17\n" +
@@ -674,7 +683,11 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	" \x01(\x03R\rretainedBytes\x12;\n" +
 	"\x0eaborted_writes\x18\v \x03(\v2\x14.mobula.blob.WriteIDR\rabortedWrites\x12?\n" +
 	"\x10undecided_writes\x18\f \x03(\v2\x14.mobula.blob.WriteIDR\x0fundecidedWrites\x12\x19\n" +
-	"\bbegun_ms\x18n \x01(\x03R\abegunMs\"\xa5\x01\n" +
+	"\bbegun_ms\x18n \x01(\x03R\abegunMs\x12]\n" +
+	"\x12fenced_generations\x18o \x03(\v2..mobula.metadata.Backup.FencedGenerationsEntryR\x11fencedGenerations\x1aD\n" +
+	"\x16FencedGenerationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
 	"\fRestoreCheck\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
@@ -708,32 +721,34 @@ func file_internal_metadata_metadatapb_recovery_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_metadatapb_recovery_proto_rawDescData
 }
 
-var file_internal_metadata_metadatapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_metadata_metadatapb_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_metadata_metadatapb_recovery_proto_goTypes = []any{
 	(*RecoveryState)(nil),  // 0: mobula.metadata.RecoveryState
 	(*RestoredWrite)(nil),  // 1: mobula.metadata.RestoredWrite
 	(*Backup)(nil),         // 2: mobula.metadata.Backup
 	(*RestoreCheck)(nil),   // 3: mobula.metadata.RestoreCheck
 	(*RecoveryChange)(nil), // 4: mobula.metadata.RecoveryChange
-	(*blobpb.Blob)(nil),    // 5: mobula.blob.Blob
-	(*blobpb.WriteID)(nil), // 6: mobula.blob.WriteID
+	nil,                    // 5: mobula.metadata.Backup.FencedGenerationsEntry
+	(*blobpb.Blob)(nil),    // 6: mobula.blob.Blob
+	(*blobpb.WriteID)(nil), // 7: mobula.blob.WriteID
 }
 var file_internal_metadata_metadatapb_recovery_proto_depIdxs = []int32{
 	2,  // 0: mobula.metadata.RecoveryState.backups:type_name -> mobula.metadata.Backup
 	3,  // 1: mobula.metadata.RecoveryState.check:type_name -> mobula.metadata.RestoreCheck
 	1,  // 2: mobula.metadata.RecoveryState.restored_writes:type_name -> mobula.metadata.RestoredWrite
-	5,  // 3: mobula.metadata.RestoredWrite.blob:type_name -> mobula.blob.Blob
-	6,  // 4: mobula.metadata.Backup.aborted_writes:type_name -> mobula.blob.WriteID
-	6,  // 5: mobula.metadata.Backup.undecided_writes:type_name -> mobula.blob.WriteID
-	2,  // 6: mobula.metadata.RecoveryChange.begin_backup:type_name -> mobula.metadata.Backup
-	2,  // 7: mobula.metadata.RecoveryChange.set_backup_index:type_name -> mobula.metadata.Backup
-	3,  // 8: mobula.metadata.RecoveryChange.record_check:type_name -> mobula.metadata.RestoreCheck
-	5,  // 9: mobula.metadata.RecoveryChange.abort_restored_write:type_name -> mobula.blob.Blob
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 3: mobula.metadata.RestoredWrite.blob:type_name -> mobula.blob.Blob
+	7,  // 4: mobula.metadata.Backup.aborted_writes:type_name -> mobula.blob.WriteID
+	7,  // 5: mobula.metadata.Backup.undecided_writes:type_name -> mobula.blob.WriteID
+	5,  // 6: mobula.metadata.Backup.fenced_generations:type_name -> mobula.metadata.Backup.FencedGenerationsEntry
+	2,  // 7: mobula.metadata.RecoveryChange.begin_backup:type_name -> mobula.metadata.Backup
+	2,  // 8: mobula.metadata.RecoveryChange.set_backup_index:type_name -> mobula.metadata.Backup
+	3,  // 9: mobula.metadata.RecoveryChange.record_check:type_name -> mobula.metadata.RestoreCheck
+	6,  // 10: mobula.metadata.RecoveryChange.abort_restored_write:type_name -> mobula.blob.Blob
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_recovery_proto_init() }
@@ -760,7 +775,7 @@ func file_internal_metadata_metadatapb_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_recovery_proto_rawDesc), len(file_internal_metadata_metadatapb_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

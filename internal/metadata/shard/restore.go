@@ -26,7 +26,7 @@ const restoredRevisionGap = 1 << 32
 type JobCanceller func(job *metadatapb.Job, onlyIfOverwriting bool) (isChanged bool)
 
 // PrepareBackup restores the rows of a backup in batch, before any replica runs on them.
-// backup has the ID, the index and the outcomes of staged writes from the backup's manifest.
+// backup has the ID, the index and the outcomes of staged writes from the backup's manifest, and the buckets to fence.
 func PrepareBackup(shardID uint32, batch *pebble.Batch, backup *metadatapb.Backup, cancelJob JobCanceller) error {
 	m := NewMachine(shardID)
 	if err := m.Load(batch); err != nil {
@@ -44,6 +44,10 @@ func PrepareBackup(shardID uint32, batch *pebble.Batch, backup *metadatapb.Backu
 		own.Index, own.IsFinished, own.AbortedWrites = backup.Index, true, nil
 	}
 	m.restoreState(outcomes)
+	for id, generation := range backup.FencedGenerations {
+		bucket := m.getBucket(id, true)
+		bucket.FencedGeneration = max(bucket.FencedGeneration, generation)
+	}
 	m.pending.assignSlot()
 	return m.FinishBatch(batch)
 }
