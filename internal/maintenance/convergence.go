@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,9 +24,9 @@ const (
 	maxAuditInterval      = 7 * 24 * time.Hour
 	// auditRowsPerSecond limits a scan of all records of one shard.
 	auditRowsPerSecond = 50_000
-	// maxMovesPerSecond limits all shards' scans together. Each move is a metadata write, and a
-	// lost node's copies are all read from its ten or so partners, however large the cluster is.
-	maxMovesPerSecond = 5000
+	// defaultMovesPerSecond limits all shards' scans together, unless the bandwidth is above its default. Each move is
+	// a metadata write, and a lost node's copies are all read from its ten or so partners, however large the cluster is.
+	defaultMovesPerSecond = 5000
 	// A scan that keeps failing backs off to retryIntervalFactor times its own duration.
 	retryIntervalFactor = 4
 	// maxConcurrentEvacuations bounds the nodes that one shard empties at a time. They share its bandwidth.
@@ -201,10 +202,10 @@ func (w *shardWorker) auditRecords(ctx context.Context, visit pageVisitor) error
 // convergeRecords moves the misplaced blobs among the records. One that fails does not stop the others.
 func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(context.Context, pageVisitor) error) (result scanResult) {
 	startTime := time.Now()
-	pool := newTransferPool(&w.transfers, func() float64 {
-		return w.getRepairBandwidth() / float64(w.objects.Metadata.GetShardCount())
-	})
-	pool.maxTransfersPerSecond = maxMovesPerSecond / float64(w.objects.Metadata.GetShardCount())
+	pool := newTransferPool(&w.transfers, func() float64 { return w.getRepairBandwidth() / float64(w.budget.countBusyShards()) })
+	pool.getMinCost = func() int64 {
+		return max(minCopyCost, int64(min(w.getRepairBandwidth(), w.computeDefaultBandwidth()))/defaultMovesPerSecond)
+	}
 	var refusedCount, singleCount, singleBytes atomic.Int64
 	isLoneSite := w.objects.Member.GetMap().HasLoneSite()
 	countIfSingle := func(t topology, record *metadatapb.BlobRecord) {
@@ -214,6 +215,10 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 		}
 	}
 	err := readRecords(ctx, func(page []*metadatapb.BlobRecord) error {
+		// The loop waits for each transfer's turn, and small copies make the most objects safe for their bytes.
+		slices.SortStableFunc(page, func(a, b *metadatapb.BlobRecord) int {
+			return cmp.Compare(getCostClass(a.Blob.GetSize()), getCostClass(b.Blob.GetSize()))
+		})
 		for _, record := range page {
 			t, clusterMap := *w.topology.Load(), w.objects.Member.GetMap()
 			copiesPerSite := countRequiredCopies(clusterMap, record)
@@ -230,11 +235,11 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 			result.misplacedCount++
 			err := pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
 				defer countIfSingle(t, record)
-				if err := w.convergeBlob(ctx, t, copiesPerSite, record); !errors.Is(err, errNoSpaceForExtraCopy) {
-					return err
+				err := w.convergeBlob(ctx, t, copiesPerSite, record)
+				if errors.Is(err, errNoSpaceForExtraCopy) {
+					refusedCount.Add(1)
 				}
-				refusedCount.Add(1)
-				return nil
+				return err
 			})
 			if err != nil {
 				return err

@@ -25,8 +25,11 @@ func (s *Service) getScrubInterval() time.Duration {
 	return s.getDuration(s.config.ScrubInterval, api.ScrubIntervalSetting, DefaultScrubInterval)
 }
 
+func (s *Service) computeDefaultBandwidth() float64 {
+	return float64(min(max(s.countStorageNodes()*repairBandwidthPerNode, minRepairBandwidth), maxRepairBandwidth))
+}
+
 func (s *Service) getRepairBandwidth() float64 {
-	automatic := min(max(s.countStorageNodes()*repairBandwidthPerNode, minRepairBandwidth), maxRepairBandwidth)
 	setting := s.objects.Member.GetMap().GetSizeSetting(api.RepairBandwidthSetting)
-	return float64(cmp.Or(s.config.RepairBandwidth, setting, uint64(automatic)))
+	return float64(cmp.Or(s.config.RepairBandwidth, setting, uint64(s.computeDefaultBandwidth())))
 }

@@ -27,6 +27,7 @@ type shardWorker struct {
 	*Service
 	getLeaderTerm func(shardID uint32) uint64
 	shardID       uint32
+	budget        *repairBudget
 	// transfers limits the bandwidth of all scans together.
 	transfers pacer
 	topology  atomic.Pointer[topology]
@@ -43,9 +44,10 @@ type shardWorker struct {
 
 func (s *Service) startShardWorkers(getLeaderTerm func(shardID uint32) uint64) {
 	var workers []*shardWorker
+	budget := &repairBudget{member: s.objects.Member}
 	for shardID := range s.objects.Metadata.GetShardCount() {
 		w := &shardWorker{
-			Service: s, getLeaderTerm: getLeaderTerm, shardID: shardID,
+			Service: s, getLeaderTerm: getLeaderTerm, shardID: shardID, budget: budget,
 			audit: &scan{}, evacuations: map[rpc.NodeID]*scan{},
 		}
 		s.runPeriodically("placement", fixInterval(observationInterval), w.observeCluster)
@@ -61,6 +63,7 @@ func (s *Service) startShardWorkers(getLeaderTerm func(shardID uint32) uint64) {
 		w.startLifecycle()
 		workers = append(workers, w)
 	}
+	s.shareRepairBudget(budget, workers)
 	s.objects.Member.AddStatusSource(func(status *clusterpb.NodeStatus) { status.SingleCopies = sumSingleCopies(workers) })
 }
 

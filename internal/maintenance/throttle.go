@@ -2,6 +2,7 @@ package maintenance
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -9,11 +10,14 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 const (
 	// minCopyCost is the least number of bytes for which a throttle charges one copy.
 	minCopyCost = 8 << 10
+	// minLargeCost separates the two classes of a pacer.
+	minLargeCost = 16 << 20
 	// maxBurst is the unused time that a pacer makes up for.
 	maxBurst = 50 * time.Millisecond
 	// rateCheckInterval bounds the time until a changed rate applies.
@@ -33,15 +37,24 @@ func withTransferTimeout(ctx context.Context, size int64) (context.Context, cont
 	return context.WithTimeout(ctx, 3*object.RequestTimeout+time.Duration(size/minTransferRate)*time.Second)
 }
 
-// pacer spaces operations to an average rate. An operation's cost delays the next one. It is safe for concurrent use.
+// pacer spaces operations to an average rate. An operation's cost delays the next one of its class, so a large copy
+// holds up no small one. The classes share the rate equally while both have a debt. It is safe for concurrent use.
 // Unlike rate.Limiter it accepts any cost, such as a copy of 5 TiB, starts the first operation at once, and takes the rate with each call.
 type pacer struct {
 	mutex sync.Mutex
-	// debt is the cost that the rate had not yet permitted at updateTime.
-	debt       float64
+	// debts has each class's cost that the rate had not yet permitted at updateTime.
+	debts      [2]float64
 	updateTime time.Time
 	// refunded, unless nil, is closed by the next refund.
 	refunded chan struct{}
+}
+
+// getCostClass returns an index of pacer.debts.
+func getCostClass(cost int64) int {
+	if cost < minLargeCost {
+		return 0
+	}
+	return 1
 }
 
 func fixRate(costPerSecond float64) func() float64 { return func() float64 { return costPerSecond } }
@@ -70,52 +83,68 @@ func (p *pacer) waitAtVariableRate(ctx context.Context, cost int64, getRate func
 func (p *pacer) tryCharge(cost int64, costPerSecond float64) (delay time.Duration, refunded <-chan struct{}) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
-	p.debt = max(p.debt-now.Sub(p.updateTime).Seconds()*costPerSecond, -maxBurst.Seconds()*costPerSecond)
+	now, class := time.Now(), getCostClass(cost)
+	own, other := &p.debts[class], &p.debts[1-class]
+	budget := now.Sub(p.updateTime).Seconds() * costPerSecond
+	payment := min(max(*other, 0), max(budget/2, budget-max(*own, 0)))
+	*own, *other = max(*own-(budget-payment), -maxBurst.Seconds()*costPerSecond), *other-payment
 	p.updateTime = now
-	if delay = time.Duration(min(p.debt/costPerSecond*float64(time.Second), float64(rateCheckInterval))); delay <= 0 {
-		p.debt += float64(cost)
+	remainingCost := *own + min(*own, max(*other, 0))
+	if delay = time.Duration(min(remainingCost/costPerSecond*float64(time.Second), float64(rateCheckInterval))); delay <= 0 {
+		*own += float64(cost)
 	} else if p.refunded == nil {
 		p.refunded = make(chan struct{})
 	}
 	return delay, p.refunded
 }
 
-// refundCost returns the cost of work that was not done.
-func (p *pacer) refundCost(cost int64) {
+// refundCost reduces a charge of cost to keptCost, for work that was not done.
+func (p *pacer) refundCost(cost, keptCost int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.debt -= float64(cost); p.refunded != nil {
+	if p.debts[getCostClass(cost)] -= float64(cost - keptCost); p.refunded != nil {
 		close(p.refunded)
 		p.refunded = nil
 	}
+}
+
+// isIdle reports whether no operation has started or waited lately.
+func (p *pacer) isIdle() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return time.Since(p.updateTime) > 2*rateCheckInterval
 }
 
 // transferPool runs transfers concurrently, within a rate and a bound on the bytes in flight. One goroutine owns it.
 type transferPool struct {
 	pacer   *pacer
 	getRate func() float64
-	// maxTransfersPerSecond is 0 for no limit.
-	maxTransfersPerSecond float64
-	weights               *semaphore.Weighted
-	transfers             sync.WaitGroup
+	// getMinCost returns the least charge for a transfer.
+	getMinCost func() int64
+	weights    *semaphore.Weighted
+	transfers  sync.WaitGroup
 
 	mutex      sync.Mutex
 	firstError error
 }
 
 func newTransferPool(shared *pacer, getRate func() float64) *transferPool {
-	return &transferPool{pacer: shared, getRate: getRate, weights: semaphore.NewWeighted(poolWeight)}
+	return &transferPool{
+		pacer: shared, getRate: getRate, getMinCost: func() int64 { return minCopyCost }, weights: semaphore.NewWeighted(poolWeight),
+	}
+}
+
+// hasMovedNoBytes reports whether a transfer has failed for want of a source or a target.
+func hasMovedNoBytes(err error) bool {
+	code := rpc.GetCode(err)
+	return blob.IsDamage(err) || code == rpc.NoSpace || code == rpc.SiteUnreachable
 }
 
 // startTransfer waits for capacity and runs transfer in the background. It fails only if ctx ends.
 func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer func(context.Context) error) error {
-	weight := min(max(size, minTransferWeight), maxTransferWeight)
-	minCost := int64(minCopyCost)
-	if p.maxTransfersPerSecond > 0 {
-		minCost = max(minCost, int64(p.getRate()/p.maxTransfersPerSecond))
-	}
-	if err := p.pacer.waitAtVariableRate(ctx, max(size, minCost), p.getRate); err != nil {
+	weight, minCost := min(max(size, minTransferWeight), maxTransferWeight), p.getMinCost()
+	cost := max(size, minCost)
+	if err := p.pacer.waitAtVariableRate(ctx, cost, p.getRate); err != nil {
 		return err
 	}
 	if err := p.weights.Acquire(ctx, weight); err != nil {
@@ -123,16 +152,14 @@ func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer f
 	}
 	p.transfers.Go(func() {
 		defer p.weights.Release(weight)
-		if err := transfer(ctx); err != nil {
-			// A blob without an intact copy must not delay the repair of the others.
-			if blob.IsDamage(err) {
-				p.pacer.refundCost(max(size-minCost, 0))
-			}
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			if p.firstError == nil {
-				p.firstError = err
-			}
+		err := transfer(ctx)
+		if hasMovedNoBytes(err) {
+			p.pacer.refundCost(cost, minCost)
+		}
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.firstError == nil && !errors.Is(err, errNoSpaceForExtraCopy) {
+			p.firstError = err
 		}
 	})
 	return nil

@@ -407,6 +407,51 @@ func (x *KeptPage) GetLabels() []*blobpb.Label {
 	return nil
 }
 
+// ShardList has the shards that a node leads, and that use none of the repair bandwidth.
+type ShardList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdleShards    []uint32               `protobuf:"varint,1,rep,packed,name=idle_shards,json=idleShards,proto3" json:"idle_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShardList) Reset() {
+	*x = ShardList{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShardList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShardList) ProtoMessage() {}
+
+func (x *ShardList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShardList.ProtoReflect.Descriptor instead.
+func (*ShardList) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ShardList) GetIdleShards() []uint32 {
+	if x != nil {
+		return x.IdleShards
+	}
+	return nil
+}
+
 var File_internal_maintenance_maintenancepb_maintenance_proto protoreflect.FileDescriptor
 
 const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
@@ -436,7 +481,10 @@ const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
 	"\x05blobs\x18\x01 \x03(\v2\x11.mobula.blob.BlobR\x05blobs\x12#\n" +
 	"\rdamaged_count\x18\x02 \x01(\x03R\fdamagedCount\x12(\n" +
 	"\x04next\x18\x03 \x01(\v2\x14.mobula.blob.WriteIDR\x04next\x12*\n" +
-	"\x06labels\x18\x04 \x03(\v2\x12.mobula.blob.LabelR\x06labelsBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
+	"\x06labels\x18\x04 \x03(\v2\x12.mobula.blob.LabelR\x06labels\",\n" +
+	"\tShardList\x12\x1f\n" +
+	"\vidle_shards\x18\x01 \x03(\rR\n" +
+	"idleShardsBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
 
 var (
 	file_internal_maintenance_maintenancepb_maintenance_proto_rawDescOnce sync.Once
@@ -450,7 +498,7 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP() []b
 	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescData
 }
 
-var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_maintenance_maintenancepb_maintenance_proto_goTypes = []any{
 	(*MarkState)(nil),        // 0: mobula.maintenance.MarkState
 	(*GarbageRequest)(nil),   // 1: mobula.maintenance.GarbageRequest
@@ -459,18 +507,19 @@ var file_internal_maintenance_maintenancepb_maintenance_proto_goTypes = []any{
 	(*SweepResponse)(nil),    // 4: mobula.maintenance.SweepResponse
 	(*Clock)(nil),            // 5: mobula.maintenance.Clock
 	(*KeptPage)(nil),         // 6: mobula.maintenance.KeptPage
-	(*consensuspb.Mark)(nil), // 7: mobula.consensus.Mark
-	(*blobpb.WriteID)(nil),   // 8: mobula.blob.WriteID
-	(*blobpb.Blob)(nil),      // 9: mobula.blob.Blob
-	(*blobpb.Label)(nil),     // 10: mobula.blob.Label
+	(*ShardList)(nil),        // 7: mobula.maintenance.ShardList
+	(*consensuspb.Mark)(nil), // 8: mobula.consensus.Mark
+	(*blobpb.WriteID)(nil),   // 9: mobula.blob.WriteID
+	(*blobpb.Blob)(nil),      // 10: mobula.blob.Blob
+	(*blobpb.Label)(nil),     // 11: mobula.blob.Label
 }
 var file_internal_maintenance_maintenancepb_maintenance_proto_depIdxs = []int32{
-	7,  // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
-	8,  // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
-	8,  // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
-	9,  // 3: mobula.maintenance.KeptPage.blobs:type_name -> mobula.blob.Blob
-	8,  // 4: mobula.maintenance.KeptPage.next:type_name -> mobula.blob.WriteID
-	10, // 5: mobula.maintenance.KeptPage.labels:type_name -> mobula.blob.Label
+	8,  // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
+	9,  // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
+	9,  // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
+	10, // 3: mobula.maintenance.KeptPage.blobs:type_name -> mobula.blob.Blob
+	9,  // 4: mobula.maintenance.KeptPage.next:type_name -> mobula.blob.WriteID
+	11, // 5: mobula.maintenance.KeptPage.labels:type_name -> mobula.blob.Label
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
 	6,  // [6:6] is the sub-list for extension type_name
@@ -489,7 +538,7 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc), len(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
