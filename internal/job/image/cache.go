@@ -87,6 +87,8 @@ func (t *tree) getRoot() string { return filepath.Join(t.directory, rootName) }
 type Cache struct {
 	config  Config
 	watcher watcher
+	// vmstatPath is replaced by tests.
+	vmstatPath string
 
 	mutex sync.Mutex
 	trees map[string]*tree
@@ -102,7 +104,7 @@ func OpenCache(config Config) (*Cache, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the image cache: %w", err)
 	}
-	c := &Cache{config: config, trees: map[string]*tree{}}
+	c := &Cache{config: config, vmstatPath: "/proc/vmstat", trees: map[string]*tree{}}
 	for _, entry := range entries {
 		name, size, _ := strings.Cut(entry.Name(), ".")
 		t := newTree("sha256:" + name)

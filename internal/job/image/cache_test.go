@@ -237,15 +237,22 @@ func TestDamageWithoutAnEventIsFoundInEachFileThatWasOpened(t *testing.T) {
 	require.ErrorIs(t, lease.Verify(t.Context()), ErrDamaged)
 }
 
-func TestEveryEntryIsLookedUpAfterAFailedTaskAndPeriodically(t *testing.T) {
+func TestEveryEntryIsLookedUpAfterAFailedTaskOrAnEvictionAndPeriodically(t *testing.T) {
 	setExpiry := func(lease *Lease, expiry time.Time) {
 		lease.tree.structure.mutex.Lock()
 		defer lease.tree.structure.mutex.Unlock()
 		lease.tree.structure.expiry = expiry
 	}
 	f, expire := newFixture(t), func(lease *Lease) { setExpiry(lease, time.Now()) }
-	for index, trigger := range []func(*Lease){(*Lease).ReportFailure, expire} {
+	require.Contains(t, readReclaimCounters(f.cache.vmstatPath), "slabs_scanned")
+	f.cache.vmstatPath = filepath.Join(t.TempDir(), "vmstat")
+	setScanCount := func(count int) {
+		require.NoError(t, os.WriteFile(f.cache.vmstatPath, fmt.Appendln(nil, "slabs_scanned", count), 0o600))
+	}
+	setScanCount(0)
+	for index, trigger := range []func(*Lease){(*Lease).ReportFailure, expire, func(*Lease) { setScanCount(1) }} {
 		lease, _ := f.acquireLease(f.packImage(fmt.Sprint(sampleScript, index)))
+		require.NoError(t, lease.Verify(t.Context()))
 		setExpiry(lease, time.Now().Add(time.Hour))
 		require.NoError(t, os.Chmod(f.linkOutside(lease, "bin/tool"), 0o400))
 		require.NoError(t, lease.Verify(t.Context()))

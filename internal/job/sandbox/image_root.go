@@ -83,9 +83,21 @@ func isOwnPath(path string) bool {
 	return slices.ContainsFunc(ownDirectories, func(directory string) bool { return isInDirectory(path, directory) })
 }
 
+// openImage sets b.imageSource, and returns the descriptor that must stay open for it, or -1.
+func (b *rootBuilder) openImage(root *sandboxpb.Root) (descriptor int) {
+	if len(root.Image) == 0 {
+		return -1
+	}
+	descriptor, err := openDirectory(unix.AT_FDCWD, "../"+imageDirectory+string(root.Image))
+	if b.imageSource = fmt.Sprint("/proc/self/fd/", descriptor); err != nil {
+		b.err = fmt.Errorf("open the image %s: %w", root.Image, err)
+	}
+	return descriptor
+}
+
 // addImage fills the empty root with the image, and adds the task's account.
-func (b *rootBuilder) addImage(root *sandboxpb.Root) {
-	b.addEntries(b.prefix+imagesPath+string(root.Image), "/")
+func (b *rootBuilder) addImage() {
+	b.addEntries(b.imageSource, "/")
 	account := fmt.Sprint(taskID)
 	for _, name := range []string{"/etc/passwd", "/etc/group"} {
 		var content string
@@ -204,7 +216,7 @@ func (b *rootBuilder) addPrefixes(root *sandboxpb.Root) {
 	for _, prefix := range root.Prefixes {
 		if b.err == nil && (root.IsOnHost || isOwnPath(string(prefix))) {
 			var source string
-			source, b.err = securejoin.SecureJoin(b.prefix+imagesPath+string(root.Image), string(prefix))
+			source, b.err = securejoin.SecureJoin(b.imageSource, string(prefix))
 			b.addInstallation(source, string(prefix))
 		}
 	}

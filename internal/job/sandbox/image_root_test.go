@@ -83,6 +83,19 @@ func TestLinksOfAnImageRedirectNoMount(t *testing.T) {
 	}
 }
 
+func TestLinksOfAnImageReachNoOtherImage(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	other := imagesPath + string(f.manager.getImagePath(f.createImage("cat", "echo secret >key; ln -s /own link")))
+	for _, name := range []string{"key", "link"} {
+		script := "mkdir etc; echo secret >own; for name in passwd group hosts; do ln -s " + other + "/" + name + " etc/$name; done"
+		s := f.newSandbox(Spec{Root: Root{Directory: f.createImage("bash cat", script)}})
+		stdout, failure := s.runTask(newTask("cat /etc/passwd /etc/group /etc/hosts", nil))
+		require.Nil(t, failure)
+		require.NotContains(t, stdout, "secret")
+	}
+}
+
 func TestPrefixIsMountedAtItsOwnPath(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})

@@ -56,6 +56,8 @@ type rootBuilder struct {
 	// prefix is the new root's path.
 	prefix   string
 	hostname string
+	// imageSource is the path of the image outside the new root, where none of its links leads.
+	imageSource string
 	// frozen has a descriptor of each mount of addFrozenDirectory.
 	frozen []int
 	err    error
@@ -136,13 +138,13 @@ func enterRoot(root *sandboxpb.Root) error {
 		return fmt.Errorf("make mounts private: %w", err)
 	}
 	b := &rootBuilder{prefix: rootDirectory, hostname: hostname}
+	defer closeAll(b.openImage(root))
 	b.addFrozenDirectory("/")
 	b.addMount("tmpfs", generatedPath, "mode=755")
-	b.addBind("../"+imageDirectory, imagesPath, readOnlyAttributes)
 	if root.IsOnHost {
 		b.addSystem()
 	} else {
-		b.addImage(root)
+		b.addImage()
 	}
 	b.addVarTemporary()
 	b.addDirectory("/sys")
@@ -161,6 +163,9 @@ func enterRoot(root *sandboxpb.Root) error {
 	}
 	b.addPrefixes(root)
 	b.guardPrograms(root)
+	// These have the files of other users, so they follow all that resolves a link of the image.
+	b.addBind("../"+imageDirectory, imagesPath, readOnlyAttributes)
+	b.addBind("../"+sharedDirectory, sharedPath, writableAttributes)
 	b.apply(runnerPath, func(path string) error { return os.Chmod(path, 0) })
 	b.apply("/", func(path string) error {
 		if err := unix.Chdir(path); err != nil {
@@ -223,7 +228,6 @@ func (b *rootBuilder) addTaskDirectories() {
 	b.addDirectory(assetsPath)
 	b.addDirectory(workerMemoryPath)
 	b.addDirectory(initLayer)
-	b.addBind("../"+sharedDirectory, sharedPath, writableAttributes)
 	b.addDirectory(scratchPath + outputPath)
 	b.addBind(b.prefix+scratchPath+outputPath, outputPath, writableAttributes)
 	b.addDirectory(workPath)
