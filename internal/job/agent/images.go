@@ -101,7 +101,7 @@ func (a *Agent) getRoot(j *jobState, reference *clusterpb.Image) (sandbox.Root, 
 		return sandbox.Root{}, nil
 	}
 	lease, err := a.acquireTree(j, treeKey{digest: reference.Digest}, func(ctx context.Context) (*metadatapb.Object, shuffle.Source, error) {
-		plan := cmp.Or(j.plan.ImagePlan, j.plan)
+		plan := jobplan.GetImageOwner(j.plan, reference)
 		pinned, err := jobplan.GetPinnedImage(ctx, a.config.Objects.Metadata, plan, reference)
 		if err != nil {
 			return nil, nil, err

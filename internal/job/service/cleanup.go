@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -147,8 +148,19 @@ func releasePins(ctx context.Context, records *metadata.Client, record *jobpb.Re
 			return false, err
 		}
 	}
-	err = records.ReleaseSnapshot(ctx, record.Plan.SnapshotId)
-	return err == nil, err
+	for _, id := range listSnapshotIDs(record.Plan) {
+		if err := records.ReleaseSnapshot(ctx, id); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+func listSnapshotIDs(plan *jobpb.Plan) []string {
+	if plan.ImagePlan == nil {
+		return []string{plan.SnapshotId}
+	}
+	return []string{plan.ImagePlan.SnapshotId, plan.SnapshotId}
 }
 
 // ReleaseAbandonedSnapshots releases the snapshots of submissions that were interrupted before they started a job, and
@@ -173,7 +185,7 @@ func ReleaseAbandonedSnapshots(ctx context.Context, records *metadata.Client, no
 		} else if err == nil && record.State == jobpb.State_STATE_QUEUED {
 			err = job.PutRecord(ctx, records, record) // The new revision fences a slow start.
 		}
-		if err == nil && record.Plan.SnapshotId != snapshot.ID {
+		if err == nil && !slices.Contains(listSnapshotIDs(record.Plan), snapshot.ID) {
 			err = records.ReleaseSnapshot(ctx, snapshot.ID)
 		} else if err == nil && job.IsRetained(record) {
 			err = CleanUp(ctx, records, record, now)

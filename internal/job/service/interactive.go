@@ -67,7 +67,7 @@ func (s *Service) OpenShell(ctx context.Context, user *clusterpb.User, spec *api
 			return nil, err
 		}
 	}
-	resolved, err := s.resolveSpec(pinContext, user, id, jobSpec)
+	resolved, err := s.resolveSpec(pinContext, user, id, jobSpec, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -128,10 +128,7 @@ func (s *Service) findRemovedImage(ctx context.Context, user *clusterpb.User, pl
 	if _, err := s.images.Resolve(ctx, user, imagestore.FormatReference(image)); rpc.GetCode(err) != rpc.Absent {
 		return nil
 	}
-	imagePlan := &jobpb.Plan{
-		SnapshotId: plan.SnapshotId, SnapshotIndexes: plan.SnapshotIndexes, Buckets: plan.Buckets,
-		Images: []*clusterpb.Image{image},
-	}
+	imagePlan := newImagePlan(jobplan.GetImageOwner(plan, image), image)
 	if _, err := jobplan.GetPinnedImage(ctx, s.objects.Metadata, imagePlan, image); err != nil {
 		return nil
 	}

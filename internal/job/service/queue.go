@@ -53,6 +53,9 @@ func (s *Service) queueJob(
 	if err == nil {
 		_, err = getAttempt(ctx).CheckClient()
 	}
+	if err == nil {
+		err = s.pinQueuedImages(ctx, user, &spec, plan)
+	}
 	if err != nil {
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
@@ -62,9 +65,13 @@ func (s *Service) queueJob(
 	if record, err = s.createRecord(ctx, record); err != nil {
 		return "", err
 	}
+	if plan.SnapshotId != "" && plan.SnapshotId != record.Plan.SnapshotId {
+		s.releaseSnapshot(ctx, plan.SnapshotId) // Another request with this token has created the record.
+	}
 	if id, err := getSubmissionResult(record, digest); err != nil || record.State != jobpb.State_STATE_SUBMITTING {
 		return id, cmp.Or(err, s.objects.Metadata.ConfirmJob(ctx, plan.Id))
 	}
+	addImageDigests(record.Plan, &spec)
 	if err := s.writeSpec(ctx, record, &spec); err != nil {
 		return s.rejectUnlessStarted(ctx, id, digest, err)
 	}
@@ -104,18 +111,25 @@ func (s *Service) planQueuedJob(ctx context.Context, user *clusterpb.User, id st
 			return nil, err
 		}
 	}
-	// An image that cannot be resolved yet fails the job at its start, unless it is added until then.
-	if err := s.setImages(ctx, user, spec, plan); rpc.IsTransient(err) {
-		return nil, err
-	} else if err == nil {
-		addImageDigests(plan, spec)
-	}
 	return plan, s.checkJobCount(ctx, user.Id)
 }
 
-// addImageDigests keeps a name that moves while the job is queued from changing its images.
+// pinQueuedImages gives plan a snapshot of the images that spec selects now, if there are any.
+// One that cannot be resolved yet fails the job at its start, unless it is added until then.
+func (s *Service) pinQueuedImages(ctx context.Context, user *clusterpb.User, spec *api.JobSpec, plan *jobpb.Plan) error {
+	images, resolved := imageSet{}, &resolvedSpec{plan: plan}
+	if err := s.resolveImages(ctx, user, spec, images); rpc.IsTransient(err) {
+		return err
+	}
+	if resolved.addImages(spec, images); len(resolved.snapshot.Keys) == 0 {
+		return nil
+	}
+	return s.pinInputs(ctx, resolved)
+}
+
+// addImageDigests replaces the names in spec by the references of the images that plan pins.
 func addImageDigests(plan *jobpb.Plan, spec *api.JobSpec) {
-	if spec.Image != "" {
+	if spec.Image != "" && jobplan.GetImage(plan) != nil {
 		spec.Image = formatImage(plan)
 	}
 	spec.Phases = slices.Clone(spec.Phases)
@@ -124,6 +138,17 @@ func addImageDigests(plan *jobpb.Plan, spec *api.JobSpec) {
 			spec.Phases[index].Image = imagestore.FormatReference(settings.Image)
 		}
 	}
+}
+
+// listQueuedImages returns what the references of addImageDigests select. queued may be nil.
+func listQueuedImages(queued *jobpb.Plan) imageSet {
+	images := imageSet{}
+	if queued.GetSnapshotId() != "" {
+		for _, image := range jobplan.ListImages(queued) {
+			images[imagestore.FormatReference(image)] = image
+		}
+	}
+	return images
 }
 
 func (s *Service) writeSpec(ctx context.Context, record *jobpb.Record, spec *api.JobSpec) error {
@@ -236,7 +261,7 @@ func (s *Service) startQueuedJob(ctx context.Context, queued *jobpb.Record) erro
 	defer release()
 	pinContext, cancel := object.WithTotalTimeout(ctx, getSubmitTimeout(spec))
 	defer cancel()
-	resolved, err := s.prepareJob(pinContext, user, queued.Plan.Id, spec)
+	resolved, err := s.prepareJob(pinContext, user, queued.Plan.Id, spec, queued.Plan)
 	if err != nil {
 		return err
 	}
@@ -250,6 +275,9 @@ func (s *Service) startQueuedJob(ctx context.Context, queued *jobpb.Record) erro
 		return err
 	}
 	_ = s.notifyScheduler(ctx, record) // The schedulers' periodic scan finds the job otherwise.
+	if queued.Plan.SnapshotId != "" && resolved.plan.ImagePlan == nil {
+		s.releaseSnapshot(ctx, queued.Plan.SnapshotId)
+	}
 	// SweepIntermediates deletes it otherwise.
 	_ = s.objects.DeleteObject(ctx, queued.Plan.IntermediateBucket, queued.SpecKey, nil)
 	return nil

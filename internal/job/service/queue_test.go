@@ -1,13 +1,16 @@
 package service_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -101,4 +104,44 @@ func TestQueuedJobSurvivesTheRestartOfAllSchedulers(t *testing.T) {
 	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State.IsFinal() })
 	f.waitForEnd(id, api.JobSucceeded)
 	require.Equal(t, numbers, f.readOutputs(id))
+}
+
+// listSnapshotIDs returns those of job id.
+func (f *fixture) listSnapshotIDs(id string) (ids []string) {
+	snapshots, err := f.objects.Metadata.ListSnapshots(f.Context())
+	require.NoError(f, err)
+	for _, snapshot := range snapshots {
+		if strings.HasPrefix(snapshot.ID, id) {
+			ids = append(ids, snapshot.ID)
+		}
+	}
+	return ids
+}
+
+// The image of the second phase does not exist at the submission.
+func TestQueuedJobPinsItsImagesAtItsSubmission(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	store := f.addImage("tools")
+	spec := f.newSpec(mapPhase("cat /data/motif"), reducePhase("cat; false", 1))
+	spec.Image, spec.Phases[1].Image = "tools", "later"
+	spec.After = []string{f.submitJob(f.newSpec(mapPhase(f.gateCommand)))}
+	id, cancelledID := f.submitJob(spec), f.submitJob(spec)
+	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, cancelledID))
+	require.NoError(t, store.Remove(t.Context(), f.user, "tools"))
+	f.addImage("later")
+	releaseAbandoned := func() {
+		isOwn := func(snapshotID string) bool { return strings.HasPrefix(snapshotID, id) }
+		require.NoError(t, service.ReleaseAbandonedSnapshots(t.Context(), f.objects.Metadata, time.Now().Add(time.Hour), isOwn))
+	}
+	releaseAbandoned()
+	f.openGate()
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.State.IsFinal() })
+	_, results := f.waitForEnd(id, api.JobFailed)
+	require.Equal(t, "GATTACA\n", string(results[1].Stdout))
+	releaseAbandoned()
+	require.Len(t, f.listSnapshotIDs(id), 2)
+	require.NoError(t, f.jobs.RemoveJob(t.Context(), f.user, id))
+	f.waitUntil("the snapshots are released", func() bool { return len(f.listSnapshotIDs(id))+len(f.listSnapshotIDs(cancelledID)) == 0 })
 }

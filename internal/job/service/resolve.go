@@ -67,6 +67,8 @@ type resolvedSpec struct {
 	assets    []asset
 	// table is nil without tasks and each.
 	table *table.Builder
+	// queued is nil unless the job has waited in the queue. It is the plan that it had there, whose snapshot pins its images.
+	queued *jobpb.Plan
 }
 
 // resolver maps locations to buckets and checks the user's permissions.
@@ -116,7 +118,10 @@ func parseSubmittedSpec(user *clusterpb.User, id string, spec *api.JobSpec) (*pa
 }
 
 // resolveSpec validates and authorizes spec. It leaves the plan's output bucket unset for the default.
-func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (*resolvedSpec, error) {
+// queued is as in resolvedSpec.
+func (s *Service) resolveSpec(
+	ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec, queued *jobpb.Plan,
+) (*resolvedSpec, error) {
 	parsed, err := parseSubmittedSpec(user, id, spec)
 	if err != nil {
 		return nil, err
@@ -129,12 +134,17 @@ func (s *Service) resolveSpec(ctx context.Context, user *clusterpb.User, id stri
 	if err := s.expandPatterns(ctx, user, parsed); err != nil {
 		return nil, err
 	}
-	resolved := &resolvedSpec{plan: plan, arguments: spec.Inputs, assets: parsed.assets, table: parsed.table}
+	resolved := &resolvedSpec{plan: plan, arguments: spec.Inputs, assets: parsed.assets, table: parsed.table, queued: queued}
 	resolver := &resolver{service: s, user: user, plan: plan, references: map[string]*metadatapb.BucketRef{}}
 	if err := resolver.resolveSnapshot(ctx, parsed, resolved); err != nil {
 		return nil, err
 	}
-	if err := s.resolveImages(ctx, user, spec, resolved); err != nil {
+	images := listQueuedImages(queued)
+	if err := s.resolveImages(ctx, user, spec, images); err != nil {
+		return nil, err
+	}
+	resolved.addImages(spec, images)
+	if err := checkCommandsRun(spec, plan); err != nil {
 		return nil, err
 	}
 	if plan.OutputBucket, err = s.resolveWritable(ctx, user, parsed.output); err != nil {

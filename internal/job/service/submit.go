@@ -82,7 +82,7 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 	if len(request.Spec.After) > 0 {
 		return s.queueJob(ctx, user, id, request, digest)
 	}
-	resolved, err := s.prepareJob(ctx, user, id, &request.Spec)
+	resolved, err := s.prepareJob(ctx, user, id, &request.Spec, nil)
 	if err != nil {
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
@@ -100,9 +100,11 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 	return getSubmissionResult(record, digest)
 }
 
-// prepareJob resolves spec and pins its inputs.
-func (s *Service) prepareJob(ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec) (*resolvedSpec, error) {
-	resolved, err := s.resolveSpec(ctx, user, id, spec)
+// prepareJob resolves spec and pins its inputs. queued is as in resolvedSpec.
+func (s *Service) prepareJob(
+	ctx context.Context, user *clusterpb.User, id string, spec *api.JobSpec, queued *jobpb.Plan,
+) (*resolvedSpec, error) {
+	resolved, err := s.resolveSpec(ctx, user, id, spec, queued)
 	if err != nil {
 		return nil, err
 	}
@@ -205,7 +207,7 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 		plan.MapDigest = computeMapDigest(plan)
 	}
 	if err == nil {
-		err = s.checkPinnedImages(ctx, plan)
+		err = s.checkPinnedImages(ctx, plan, resolved.queued)
 	}
 	if err == nil && plan.Table != nil && !resolved.snapshot.IsTransient {
 		_, err = table.GetPinnedObject(ctx, s.objects.Metadata, plan)
@@ -289,7 +291,7 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := s.resolveSpec(pinContext, user, id, spec)
+	resolved, err := s.resolveSpec(pinContext, user, id, spec, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -14,7 +14,7 @@ func (s *Service) PrepareSubmission(ctx context.Context, user *clusterpb.User, r
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := s.prepareJob(ctx, user, id, &request.Spec)
+	resolved, err := s.prepareJob(ctx, user, id, &request.Spec, nil)
 	return func() error {
 		_, err := s.startJob(ctx, newRecord(resolved.plan, nil, user.Name))
 		return err
