@@ -13,6 +13,7 @@ const (
 // Error codes of the API. A rejected signature has its S3 code instead.
 const (
 	CodeInvalidRequest     = "InvalidRequest"
+	CodeBadDigest          = "BadDigest"
 	CodeAccessDenied       = "AccessDenied"
 	CodeQuotaExceeded      = "QuotaExceeded"
 	CodeNotFound           = "NotFound"

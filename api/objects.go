@@ -66,3 +66,6 @@ const ChecksumPrefix = "crc64nvme:"
 
 // FormatChecksum returns the API's form of a CRC-64/NVME.
 func FormatChecksum(sum uint64) string { return fmt.Sprintf("%s%016x", ChecksumPrefix, sum) }
+
+// MaxRetentionDays bounds a bucket's default retention.
+const MaxRetentionDays = 36_500

@@ -424,6 +424,7 @@ paths:
       summary: Stream an ended job's final outputs, concatenated in order
       parameters:
         - {name: offset, in: query, schema: {type: integer, minimum: 0}, description: Start at this byte of the joined outputs.}
+        - {name: prefix_checksum, in: query, schema: {type: string}, description: "The checksum of the bytes before offset, as the client has received them. If they have another, the reply is 400 BadDigest."}
         - {name: follow, in: query, schema: {type: boolean}, description: "The job may be running. Without a reduce phase, each output is sent once all earlier tasks have ended. The reply ends after the job."}
         - {name: join, in: query, schema: {type: string, enum: [text, bytes]}, description: "How several outputs are joined. The default is the job's join."}
       responses:

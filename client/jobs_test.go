@@ -2,9 +2,11 @@ package client_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -74,6 +76,17 @@ func TestJobStreamsSurviveTruncation(t *testing.T) {
 		assert.True(t, client.IsTransient(c.WriteJobOutputs(t.Context(), id, io.Discard)), name)
 	}
 	assert.ErrorIs(t, newClient(t, client.Config{}, startProxy(t, flipBit)).WriteJobOutputs(t.Context(), id, io.Discard), client.ErrChecksum)
+	// The damaged reply breaks, in its middle or before its trailer.
+	for _, byteCount := range []int{1500, len(expectedOutput)} {
+		c := newClient(t, client.Config{}, startProxy(t, func(response *http.Response) {
+			if response.Request.URL.Query().Get("offset") == "0" {
+				flipBit(response)
+				response.Body, response.Trailer = io.NopCloser(io.LimitReader(response.Body, int64(byteCount))), nil
+			}
+		}))
+		assert.ErrorIs(t, c.WriteJobOutputs(t.Context(), id, io.Discard), client.ErrChecksum, byteCount)
+		assert.ErrorIs(t, c.FollowJobOutputs(t.Context(), id, "", io.Discard), client.ErrChecksum, byteCount)
+	}
 
 	outputBucket, outputKey, err := client.ParseURL(expectedResults[10].Output)
 	require.NoError(t, err)
@@ -83,17 +96,23 @@ func TestJobStreamsSurviveTruncation(t *testing.T) {
 
 func TestResultsOfRunningJobAreNotResumedAtShiftedIndex(t *testing.T) {
 	t.Parallel()
-	replies := []string{
-		`{"result":{"input":"s3://b/2"}}`,
-		`{"result":{"input":"s3://b/1"}}` + "\n" + `{"result":{"input":"s3://b/2"}}` + "\n" + `{"end":true}`,
+	// The Python client's tests read these pairs too.
+	text, err := os.ReadFile("testdata/shifted_results.json")
+	require.NoError(t, err)
+	var pairs map[string][2]*api.TaskResult
+	require.NoError(t, json.Unmarshal(text, &pairs))
+	for name, pair := range pairs {
+		replies := [][]api.ResultLine{{{Result: pair[1]}}, {{Result: pair[0]}, {Result: pair[1]}, {End: true}}}
+		var requestCount atomic.Int64
+		c := newClient(t, client.Config{}, startServer(t, func(response http.ResponseWriter, _ *http.Request) {
+			for _, line := range replies[requestCount.Add(1)-1] {
+				assert.NoError(t, json.NewEncoder(response).Encode(line))
+			}
+		}))
+		results, err := collectResults(t, c, "job")
+		assert.ErrorIs(t, err, client.ErrChanged, name)
+		assert.Len(t, results, 1, name)
 	}
-	var requestCount atomic.Int64
-	c := newClient(t, client.Config{}, startServer(t, func(response http.ResponseWriter, _ *http.Request) {
-		fmt.Fprintln(response, replies[requestCount.Add(1)-1])
-	}))
-	results, err := collectResults(t, c, "job")
-	assert.ErrorIs(t, err, client.ErrChanged)
-	assert.Len(t, results, 1)
 }
 
 func TestSpecIsNotAlteredByEncoding(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/checksum"
 )
 
 // callbackError is an error of the caller's code. It is never retried, even if it is transient.
@@ -82,9 +83,9 @@ func (c *Client) ScanJobResults(ctx context.Context, id string, failedOnly bool,
 	})
 }
 
-// taskName identifies a result within its job.
+// taskName identifies a result within its job. The tasks of --each share their input, and identical rows everything but their number.
 type taskName struct {
-	input          string
+	task, input    string
 	phase, reducer int
 }
 
@@ -92,19 +93,20 @@ func getTaskName(result *api.TaskResult) taskName {
 	if result.Phase != nil && result.Reducer != nil {
 		return taskName{phase: *result.Phase, reducer: *result.Reducer}
 	}
-	return taskName{input: result.Input}
+	return taskName{task: result.Task, input: result.Input}
 }
 
-// outputCursor counts the bytes that the caller's writer has taken, and marks its errors.
+// outputCursor has the count and the checksum of the bytes that the caller's writer has taken, and marks its errors.
 type outputCursor struct {
 	output    io.Writer
 	offset    int64
+	sum       uint64
 	hasFailed bool
 }
 
 func (c *outputCursor) Write(data []byte) (int, error) {
 	count, err := c.output.Write(data)
-	if c.offset += int64(count); err != nil {
+	if c.offset, c.sum = c.offset+int64(count), checksum.Update(c.sum, data[:count]); err != nil {
 		c.hasFailed, err = true, callbackError{err}
 	}
 	return count, err
@@ -138,6 +140,9 @@ func (c *Client) FollowJobOutputs(ctx context.Context, id string, join api.JoinM
 func (c *Client) streamOutputs(ctx context.Context, id string, join api.JoinMode, follows bool, cursor *outputCursor) error {
 	buildQuery := func() url.Values {
 		query := url.Values{"offset": {strconv.FormatInt(cursor.offset, 10)}}
+		if cursor.offset > 0 {
+			query.Set("prefix_checksum", api.FormatChecksum(cursor.sum))
+		}
 		if follows {
 			query.Set("follow", "true")
 		}
@@ -146,7 +151,7 @@ func (c *Client) streamOutputs(ctx context.Context, id string, join api.JoinMode
 		}
 		return query
 	}
-	return c.streamJob(ctx, id, "/outputs", buildQuery, func(response *http.Response) (progressed bool, err error) {
+	err := c.streamJob(ctx, id, "/outputs", buildQuery, func(response *http.Response) (progressed bool, err error) {
 		sum, byteCount, err := copyWithChecksum(cursor, response.Body)
 		expected, failure := response.Trailer.Get(api.ChecksumTrailer), response.Trailer.Get(api.ErrorTrailer)
 		switch {
@@ -162,4 +167,8 @@ func (c *Client) streamOutputs(ctx context.Context, id string, join api.JoinMode
 		}
 		return byteCount > 0, err
 	})
+	if GetErrorCode(err) == api.CodeBadDigest {
+		return fmt.Errorf("%w in the first %d received bytes: %w", ErrChecksum, cursor.offset, err)
+	}
+	return err
 }

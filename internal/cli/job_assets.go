@@ -130,16 +130,15 @@ func uploadAsset(in *invocation, files []*assetFile, bucket string) (objectName,
 	if err != nil {
 		return objectName{}, err
 	}
-	digest := files[0].digest
+	root := fmt.Sprintf("%s%x/", api.UploadedAssetPrefix, files[0].digest)
 	name, _, isDirectory := strings.Cut(files[0].name, "/")
 	if isDirectory {
 		hash := sha256.New()
 		for _, file := range files {
 			fmt.Fprintf(hash, "%x %q\n", file.digest, file.name)
 		}
-		digest, name = hash.Sum(nil), name+"/"
+		root, name = api.FormatUploadedDirectoryRoot(hash.Sum(nil), len(files)), name+"/"
 	}
-	root := fmt.Sprintf("%s%x/", api.UploadedAssetPrefix, digest)
 	progress := newProgressBar(in.stderr, formatBytes)
 	defer progress.close()
 	return objectName{bucket, root + name}, visitAssetFiles(files, func(file *assetFile, content *os.File) error {

@@ -16,6 +16,13 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/table"
+)
+
+// These start the containers of workbooks.
+const (
+	zipMagic          = "PK\x03\x04"
+	compoundFileMagic = "\xd0\xcf\x11\xe0"
 )
 
 // taskFlags name the files and the lists from which a job's tasks derive.
@@ -68,7 +75,7 @@ func (f *taskFlags) readInto(in *invocation, spec *api.JobSpec) (err error) {
 		name, list, hasList := strings.Cut(text, "=")
 		each := api.Each{Name: name, Values: strings.Split(list, ",")}
 		if path, isFile := strings.CutPrefix(list, "@"); isFile {
-			if each.Values, err = readValues(in, path); err != nil {
+			if each.Values, err = readValues(in, name, path); err != nil {
 				return err
 			}
 		} else if !hasList || slices.Contains(each.Values, "") {
@@ -91,6 +98,9 @@ func readText(in *invocation, path string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if bytes.HasPrefix(content, []byte(zipMagic)) || bytes.HasPrefix(content, []byte(compoundFileMagic)) {
+		return "", fmt.Errorf("%s is a workbook (.xlsx, .xls, .ods) or a ZIP archive, not text; save the sheet as CSV UTF-8", path)
+	}
 	// The decoder of UTF-8 would replace invalid bytes.
 	content, _, err = transform.Bytes(encodings.BOMOverride(transform.Nop), bytes.TrimPrefix(content, []byte("\ufeff")))
 	text := string(content)
@@ -103,17 +113,21 @@ func readText(in *invocation, path string) (string, error) {
 	return "", fmt.Errorf("%s, line %d: it is not UTF-8 text; save the file as UTF-8", path, lineIndex+1)
 }
 
-// readValues returns the lines of a file that are not blank.
-func readValues(in *invocation, path string) (values []string, err error) {
+// readValues returns the lines that are not blank of the file with the values of the variable name.
+func readValues(in *invocation, name, path string) (values []string, err error) {
 	text, err := readText(in, path)
 	if err != nil {
 		return nil, err
 	}
-	for line := range strings.FieldsFuncSeq(text, func(c rune) bool { return c == '\n' || c == '\r' }) {
+	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
 		// Lists that were joined with cat have a byte order mark inside.
-		if line = strings.TrimPrefix(line, "\ufeff"); strings.TrimSpace(line) != "" {
-			values = append(values, line)
+		if line = strings.TrimPrefix(line, "\ufeff"); strings.TrimSpace(line) == "" {
+			continue
 		}
+		if err := table.CheckListLine(name, line); err != nil {
+			return nil, fmt.Errorf("%s, line %d: %w", path, index+1, err)
+		}
+		values = append(values, line)
 	}
 	if len(values) == 0 {
 		return nil, fmt.Errorf("%s, line 1: the list is empty", path)

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 )
 
@@ -67,6 +70,9 @@ func newLockEnableCommand() *cobra.Command {
 			return usageErrorf("expected either --mode and --days, or --no-default")
 		} else if *removesDefault {
 			rule = nil
+		} else if rule.Days > api.MaxRetentionDays {
+			// The gateway would refuse it only after versioning has been enabled.
+			return usageErrorf("--days is %d and the limit is %d", rule.Days, api.MaxRetentionDays)
 		}
 		err := in.client.SetVersioning(in.ctx, bucket, client.VersioningEnabled)
 		if err == nil {
@@ -102,22 +108,36 @@ func newVersionLockCommand(name, summary, exampleFlags string,
 	return command
 }
 
-// changeLocks stops at the first failure. Repeating it is harmless.
+// changeLocks reports each object that is refused, and continues. Repeating it is harmless.
 func changeLocks(in *invocation, prefix objectName, change func(*invocation, objectName, string) error) error {
-	if prefix.key != "" && !strings.HasSuffix(prefix.key, "/") {
-		prefix.key += "/"
-	}
+	prefix = prefix.asPrefix()
+	progress := newProgressBar(in.stderr, humanize.Comma)
+	defer progress.close()
 	changes, ctx := errgroup.WithContext(in.ctx)
 	changes.SetLimit(lockConcurrency)
 	listingErr := fmt.Errorf("%s: no object has this prefix", prefix)
+	var objectCount, failureCount atomic.Int64
 	for info, err := range in.client.ListObjects(ctx, prefix.bucket, client.ListOptions{Prefix: prefix.key}) {
 		if listingErr = cmp.Or(err, ctx.Err()); listingErr != nil {
 			break
 		}
 		target := objectName{prefix.bucket, info.Key}
-		changes.Go(func() error { return prefixError(target.String(), change(in, target, "")) })
+		objectCount.Add(1)
+		changes.Go(func() error {
+			defer progress.addProgress(1)
+			err := prefixError(target.String(), change(in, target, ""))
+			if code := client.GetErrorCode(err); code != api.CodeAccessDenied && code != api.CodeNoSuchKey && code != "MethodNotAllowed" {
+				return err
+			}
+			failureCount.Add(1)
+			progress.printMessage("mobula: %v", err)
+			return nil
+		})
 	}
-	return cmp.Or(changes.Wait(), listingErr)
+	if err := cmp.Or(changes.Wait(), listingErr); err != nil || failureCount.Load() == 0 {
+		return err
+	}
+	return fmt.Errorf("%d of %d objects were not changed", failureCount.Load(), objectCount.Load())
 }
 
 func newLockRetainCommand() *cobra.Command {

@@ -21,7 +21,7 @@ func TestToolsAndAssets(t *testing.T) {
 	for _, path := range []string{filepath.Dir(eastTools), eastTools + "/bin/awk", westTools + "/bin/awk", westTools + "/bin/aligner"} {
 		require.NoError(t, os.Chmod(path, 0o755))
 	}
-	startCluster(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
+	cluster := startCluster(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
 		if config.ToolDirectories = []string{eastTools}; config.Site == "west" {
 			config.ToolDirectories = []string{westTools}
 		}
@@ -42,13 +42,28 @@ func TestToolsAndAssets(t *testing.T) {
 		assert.Equal(t, "7\n", requireSuccess(t, "run", "--map", "awk", "s3://tools/input"))
 	})
 
+	t.Run("part of an uploaded directory", func(t *testing.T) {
+		requireSuccess(t, "run", "--map", "true", "--asset", writeTree(t, map[string]string{"a": "", "b": ""}), "s3://tools/input")
+		bucket, err := newDirectClient(t, cluster.EastURL, cluster.AccessKey, cluster.SecretKey).EnsureUserBucket(t.Context())
+		require.NoError(t, err)
+		url := listURLs(t, "-r", "s3://"+bucket+"/assets/")[0]
+		requireSuccess(t, "rm", url)
+		requireRefusal(t, "run --map true s3://tools/input --asset "+strings.TrimSuffix(url, "a"), "it has 1 files and was uploaded with 2")
+	})
+
+	t.Run("lists and workbooks", func(t *testing.T) {
+		directory := writeTree(t, map[string]string{"list": "a\r\n\r\nb \r\n", "sheet.xlsx": "PK\x03\x04\x14\x00"})
+		requireRefusal(t, "run --map true s3://tools/input --each k=@"+directory+"/list", `line 3: "b " has a space`)
+		requireRefusal(t, "run --map true --tasks "+directory+"/sheet.xlsx", "is a workbook")
+	})
+
 	t.Run("asset text", func(t *testing.T) {
 		for content, expected := range map[string]string{
 			"\ufeffA\n": "byte order mark", "A\n\ufeffC\n": "byte order mark", strings.Repeat("A\n", 100_000) + "C\r\n": "CRLF", "A\rC\r": "carriage returns",
 			"\xff\xfeA\x00\n\x00": "UTF-16", "\x00A\x00\n": "UTF-16", "caf\xe9\r\n": "CRLF", "A\nC": "", "\x1f\x8b\x08\x00\r\n": "", "": "",
 		} {
 			requireSuccess(t, "rm", "s3://tools/patterns")
-			putObject(t, "s3://tools/patterns", content)
+			runCommand(t, exitSuccess, content, "put", "s3://tools/patterns", "--", "cat")
 			for _, asset := range []string{"s3://tools/patterns", writeTree(t, map[string]string{"patterns": content}) + "/patterns"} {
 				_, stderr := runCommand(t, exitSuccess, "", "run", "--dry-run", "--asset", asset, "s3://tools/input")
 				assert.Equal(t, expected != "", strings.Contains(stderr, asset), "%.20q", content)

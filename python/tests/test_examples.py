@@ -1,5 +1,4 @@
 import os
-import shutil
 import subprocess
 import sys
 import sysconfig
@@ -28,13 +27,13 @@ def test_workers(client, bucket, program, script):
 
 
 def test_snakemake_steps_run_in_place_and_reuse_results(client, bucket, tmp_path):
-    def run_snakemake():
+    def run_snakemake(*flags, batch=""):
         # The installed Snakemake may belong to another interpreter, which lacks the client's dependencies.
         directories = [str(mobula.PACKAGE_DIRECTORY.parent), sysconfig.get_path("purelib"), DEBIAN_PACKAGES]
-        settings = [f"reads={bucket.url}reads/", f"results={bucket.url}results/", "min_length=4"]
+        settings = [f"reads={bucket.url}reads{batch}/", f"results={bucket.url}results{batch}/", "min_length=4"]
         command = [sys.executable, "-m", "snakemake", "-s", EXAMPLES / "snakemake/Snakefile", "--cores=1"]
         environment = os.environ | {"PYTHONPATH": ":".join(directories)}
-        subprocess.run([*command, "--config", *settings], cwd=tmp_path, env=environment, check=True)
+        subprocess.run([*command, *flags, "--config", *settings], cwd=tmp_path, env=environment, check=True)
         statuses = [client.get_job(path.read_text()).get_status() for path in (tmp_path / "jobs").iterdir()]
         counts = [(status["reused_count"], status["remote_input_count"]) for status in statuses]
         return (tmp_path / "read_counts.tsv").read_text(), counts
@@ -43,6 +42,6 @@ def test_snakemake_steps_run_in_place_and_reuse_results(client, bucket, tmp_path
     bucket.put_reads("reads/b.fq.gz", "G")
     assert run_snakemake() == ("a.fq.gz\t2\nb.fq.gz\t0\n", [(0, 0)] * 2)
     bucket.put_reads("reads/c.fq.gz", "GATTACA")
-    shutil.rmtree(tmp_path / "jobs")
-    (tmp_path / "read_counts.tsv").unlink()
-    assert run_snakemake() == ("a.fq.gz\t2\nb.fq.gz\t0\nc.fq.gz\t1\n", [(2, 0)] * 2)
+    assert run_snakemake("--forceall") == ("a.fq.gz\t2\nb.fq.gz\t0\nc.fq.gz\t1\n", [(2, 0)] * 2)
+    bucket.put_reads("reads2/d.fq.gz", "GATTACA")
+    assert run_snakemake(batch="2") == ("d.fq.gz\t1\n", [(0, 0)] * 2)

@@ -1,10 +1,12 @@
+import io
 import time
+from datetime import timedelta
 
 import pandas
 import pytest
 
 import mobula
-from mobula import Map, Reduce, Worker
+from mobula import Map, Reduce, Worker, objects
 
 
 def test_map_and_reduce_with_progress_results_and_outputs(client, bucket, capsys):
@@ -79,6 +81,9 @@ def test_rows_and_data_frames(client, bucket, convert):
         ({"tasks": [{"a": 1}, {"a": None}]}, ValueError, "row 1 of tasks has only empty cells"),
         ({"tasks": [{"a": [1, 2]}]}, TypeError, "not list"),
         ({"tasks": [{"PATH": 1}]}, mobula.ApiError, "PATH"),
+        ({"tasks": pandas.DataFrame({"a": ["s1", "#s2"]})}, mobula.ApiError, "(?s)line 3: it starts with #.*to_dict"),
+        ({"tasks": pandas.read_table(io.StringIO('a\tb\ns1\t"\ns2\t"\n'))}, mobula.ApiError, "a quote joins"),
+        ({"inputs": "s3://b/k", "each": {"k": ["chr1\n"]}}, mobula.ApiError, "invisible character"),
         ({"inputs": "s3://b/k", "each": {"k": "abc"}}, TypeError, "list of values"),
         ({"inputs": "s3://b/k", "assets": "no-such-file"}, FileNotFoundError, "no-such-file"),
         ({"inputs": "s3://b/k", "no_such_option": 1}, mobula.ApiError, "no_such_option"),
@@ -88,6 +93,35 @@ def test_rows_and_data_frames(client, bucket, convert):
 def test_bad_arguments(client, arguments, error, message):
     with pytest.raises(error, match=message):
         client.submit_job(Map("true"), **arguments)
+
+
+def test_mappings_are_exact_and_data_frames_follow_the_rules_of_sheets(client):
+    rows = [{"a": "s1 "}, {"a": "s1"}]
+    assert client.submit_job(Map('echo "[$a]"'), tasks=[*rows, {"a": "#"}]).read_output() == b"[s1 ]\n[s1]\n[#]\n"
+    phases = Map('echo "[$a]"'), Reduce("wc -l", group_by="a")
+    assert client.submit_job(*phases, tasks=pandas.DataFrame(rows)).read_output() == b"2\n"
+    with pytest.raises(mobula.ApiError, match="look alike"):
+        client.submit_job(*phases, tasks=rows)
+    with pytest.raises(mobula.ApiError, match="line 3: the column a of group-by is empty"):
+        client.submit_job(*phases, tasks=pandas.DataFrame({"a": ["s1", None], "lane": [1, 2]}))
+
+
+def test_asset_directory_is_renewed_and_must_be_whole(client, s3, tmp_path, monkeypatch):
+    for name in "a", "b", ".mobula-0f.partial":
+        (tmp_path / name).write_text(name)
+
+    def upload_directory():
+        url = objects.upload_asset(client._transport, tmp_path)
+        bucket, _, prefix = url.removeprefix("s3://").partition("/")
+        return url, bucket, prefix, client._transport.call("GET", "stat", bucket=bucket, key=prefix + "a")["version"]
+
+    url, bucket, prefix, version = upload_directory()
+    assert upload_directory()[-1] == version
+    monkeypatch.setattr(objects, "MAX_UNRENEWED_ASSET_AGE", timedelta(days=-1))
+    assert upload_directory()[-1] != version
+    s3.delete_object(Bucket=bucket, Key=prefix + "b")
+    with pytest.raises(mobula.ApiError, match="it has 1 files and was uploaded with 2"):
+        client.submit_job(Map("true"), tasks=[{"k": 1}], assets=url)
 
 
 def test_token_starts_one_job(client, bucket):

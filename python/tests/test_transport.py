@@ -1,13 +1,19 @@
+import http.client
+import json
 import os
 import socket
 import socketserver
+import ssl
 import threading
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pytest
 
 import mobula
+
+SHIFTED_RESULTS = json.loads((Path(__file__).parents[2] / "client/testdata/shifted_results.json").read_text())
 
 
 @contextmanager
@@ -52,6 +58,40 @@ def test_damaged_bytes_are_refused(client, bucket):
             mobula.Client(proxy).read_object(url)
 
 
+def test_damaged_bytes_of_a_broken_reply_are_refused(client, bucket):
+    job = client.submit_job(mobula.Map("cat"), inputs=bucket.put_object("a", b"GATTACA\n" * 1000))
+
+    def damage_first_reply(request, reply):
+        return reply.replace(b"GATTACA", b"GATTACC")[:2000] if b"offset=0" in request else reply
+
+    with run_proxy(damage_first_reply) as proxy, pytest.raises(mobula.ChecksumError):
+        mobula.Client(proxy).get_job(job.id).read_output()
+
+
+@pytest.mark.parametrize("name", SHIFTED_RESULTS)
+def test_results_are_not_resumed_at_a_shifted_index(name):
+    earlier, later = ({"result": result} for result in SHIFTED_RESULTS[name])
+    replies = iter([[later], [earlier, later, {"end": True}]])
+
+    def format_reply(*_):
+        return b"HTTP/1.0 200 OK\r\n\r\n" + "".join(json.dumps(line) + "\n" for line in next(replies)).encode()
+
+    with run_proxy(format_reply) as proxy, pytest.raises(mobula.MobulaError, match="shifted"):
+        list(mobula.Client(proxy).get_job("job").list_results())
+
+
+def test_gateway_with_invalid_certificate_is_skipped(monkeypatch):
+    def reject_certificate(_):
+        raise ssl.SSLCertVerificationError("certificate has expired")
+
+    monkeypatch.setattr(http.client.HTTPSConnection, "connect", reject_certificate)
+    with run_proxy(lambda _, reply: reply) as proxy:
+        untrusted = proxy.replace("http:", "https:")
+        assert list(mobula.Client([untrusted, proxy], retry_timeout=0).list_jobs(name="no such name")) == []
+        with pytest.raises(mobula.MobulaError, match="AWS_CA_BUNDLE"):
+            next(mobula.Client([untrusted, untrusted]).list_jobs())
+
+
 def test_submission_whose_reply_is_lost_starts_one_job(bucket):
     with run_proxy(lambda _, reply: b"") as url:
         client = mobula.Client([url, os.environ["AWS_ENDPOINT_URL"]])
@@ -69,14 +109,15 @@ def test_error_replies(client):
         next(mobula.Client(access_key=os.environ["AWS_ACCESS_KEY_ID"], secret_key="wrong").list_jobs())
 
 
-def test_settings_come_from_the_profile_or_are_missing(monkeypatch, tmp_path):
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+def test_settings_come_from_the_profile_or_are_missing(monkeypatch, tmp_path, encoding):
     names = ["AWS_ENDPOINT_URL", "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"]
     lines = [f"{key} = {os.environ[name]}" for key, name in zip(["endpoint_url", *names[1:]], names, strict=True)]
     for name in [*names, "MOBULA_ENDPOINTS"]:
         monkeypatch.delenv(name)
     with pytest.raises(mobula.MobulaError, match="no endpoint"):
         mobula.Client()
-    (tmp_path / "config").write_text("\n".join(["[profile lab]", *lines]))
+    (tmp_path / "config").write_text("\n".join(["[profile lab]", *lines]), encoding)
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     monkeypatch.setenv("AWS_PROFILE", "lab")
     assert list(mobula.Client().list_jobs(name="no such name")) == []

@@ -17,6 +17,8 @@ func classifyError(err error) (status int, code string) {
 		return rejection.Status, rejection.Code
 	}
 	switch rpcCode := rpc.GetCode(err); {
+	case errors.Is(err, errPrefixChecksum):
+		return http.StatusBadRequest, api.CodeBadDigest
 	case rpcCode == rpc.Overloaded:
 		return http.StatusServiceUnavailable, api.CodeSlowDown
 	case rpc.IsTransient(err), rpcCode == rpc.Stale, errors.Is(err, object.ErrBucketReplaced):

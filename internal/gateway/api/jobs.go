@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"time"
 
@@ -196,7 +197,9 @@ func (h *handler) streamOutputs(c *call) error {
 		writeOutputs = h.jobs.FollowOutputs
 	}
 	stream := &outputStream{response: c.response}
-	err = writeOutputs(c.Context(), c.user, c.PathValue("id"), api.JoinMode(c.URL.Query().Get("join")), offset, stream)
+	err = stream.writeFromOffset(offset, c.URL.Query().Get("prefix_checksum"), func(offset int64, output io.Writer) error {
+		return writeOutputs(c.Context(), c.user, c.PathValue("id"), api.JoinMode(c.URL.Query().Get("join")), offset, output)
+	})
 	if err != nil && !stream.begun {
 		return err
 	}

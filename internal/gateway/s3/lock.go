@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/gateway/auth"
@@ -27,7 +28,7 @@ const (
 	bypassHeader      = "X-Amz-Bypass-Governance-Retention"
 
 	maxRetentionYears = 100
-	maxRetentionDays  = 36_500
+	maxRetentionDays  = api.MaxRetentionDays
 )
 
 var (

@@ -77,6 +77,9 @@ func (r *resolver) resolveAssets(ctx context.Context, assets []asset) error {
 		if a.keys, err = r.service.listAssetKeys(ctx, r.plan, bucket.Id, *a); err != nil {
 			return err
 		}
+		if err := api.CheckUploadedDirectory(a.Key, len(a.keys)); err != nil {
+			return rpc.Errorf(rpc.Invalid, "asset %s: %w", a.Location, err)
+		}
 		for _, key := range a.keys {
 			name := a.getName()
 			if a.isDirectory() {

@@ -88,9 +88,11 @@ func testSplitRepeatsTheHeader(f *fixture) {
 	}
 	spec := f.newSpec(mapPhase("read; wc -l"))
 	spec.Inputs, spec.SplitBytes, spec.SplitFormat = []string{f.getURL("words")}, 4<<10, api.SplitCSV
+	f.runToEnd(spec, api.JobFailed) // Nothing shows whether the first word is a header.
+	spec.HeaderLines = 1
 	status, _ := f.runToEnd(spec, api.JobSucceeded)
 	require.Equal(f, "513\n487\n", f.readOutputs(status.ID))
-	spec.NoHeader, spec.Reuse = true, status.ID
+	spec.NoHeader, spec.HeaderLines, spec.Reuse = true, 0, status.ID
 	require.Equal(f, "512\n487\n", f.runJob(spec), "a result of another format is not reused")
 	spec.NoHeader, spec.HeaderLines = false, 3
 	require.Equal(f, "515\n487\n", f.runJob(spec), "a result of another header is not reused")

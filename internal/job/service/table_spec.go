@@ -36,6 +36,14 @@ func (p *parsedSpec) parseTable(spec *api.JobSpec) error {
 		if err := p.table.AddSheet(spec.Tasks, p.addInput); err != nil {
 			return rpc.Errorf(rpc.Invalid, "the table of tasks, %w", err)
 		}
+		for _, phase := range spec.Phases {
+			if !p.table.HasVariable(phase.GroupBy) {
+				continue
+			}
+			if err := table.CheckGroupColumn(spec.Tasks, phase.GroupBy); err != nil {
+				return rpc.Errorf(rpc.Invalid, "the table of tasks, %w", err)
+			}
+		}
 		p.plan.ShownInputs = []string{p.table.DescribeSheet()}
 	}
 	for _, each := range spec.Each {

@@ -203,16 +203,19 @@ func TestGroups(t *testing.T) {
 	const listGroup = `echo "$MOBULA_GROUP:" $(cat)`
 	tests := map[string]func(f *fixture){
 		"in the order of their first tasks": func(f *fixture) {
-			spec := f.newTableSpec("family,sample,lane\nf,z,1\ng,a,2\nf,z,3\nf,,4\ng,e,\n", mapPhase(`printf "$lane"`), groupBy("sample", listGroup))
+			spec := f.newTableSpec("family,sample,lane\nf,z,1\ng,a,2\nf,z,3\nf,y,4\ng,e,\n", mapPhase(`printf "$lane"`), groupBy("sample", listGroup))
 			status, results := f.runToEnd(spec, api.JobSucceeded)
-			require.Equal(f, "z: 1 3\na: 2\n: 4\ne:\n", f.readOutputs(status.ID))
+			require.Equal(f, "z: 1 3\na: 2\ny: 4\ne:\n", f.readOutputs(status.ID))
 			require.Equal(f, "z", *results[5].Group)
 			require.EqualValues(f, 4, status.GroupCount)
 
 			spec.Phases = append(spec.Phases, groupBy("family", listGroup), reducePhase("tr '\\n' /", 1))
-			require.Equal(f, "f: z: 1 3 : 4/g: a: 2 e:/", f.runJob(spec))
+			require.Equal(f, "f: z: 1 3 y: 4/g: a: 2 e:/", f.runJob(spec))
 
 			spec.Phases[2].GroupBy = "lane"
+			_, refusal := f.jobs.SubmitJob(f.Context(), f.user, &api.SubmitRequest{Spec: spec})
+			require.ErrorContains(f, refusal, "line 6: the column lane of group-by is empty")
+			spec.Tasks = strings.Replace(spec.Tasks, "e,\n", "e,5\n", 1)
 			status, err := f.jobs.GetStatus(f.Context(), f.user, f.submitJob(spec), int(waitTimeout.Milliseconds()))
 			require.NoError(f, err)
 			require.Contains(f, status.Error, `earlier group "z" differ in it`)

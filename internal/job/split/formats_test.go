@@ -33,14 +33,15 @@ func generateTable(random *rand.Rand, name api.SplitFormat, newline string) (s s
 			s.format.HeaderLineCount = int64(strings.Count(s.header, "\n"))
 		}
 	}
+	numericIndex := random.IntN(3)
 	for range random.IntN(80) {
 		fields := make([]string, 3)
 		for index := range fields {
 			fields[index] = chooseText(random, "7", `5" disk`, `""`, `"a`+newline+`b"`, `"a""`+newline+`""b"`, `"`+newline+newline+`"`,
 				`"x,;`+"\t"+`"`, `"`+strings.Repeat("y"+newline, random.IntN(100))+`"`)
 		}
-		if len(s.groups) == 0 {
-			fields[random.IntN(3)] = "7"
+		if !s.format.LacksHeader && s.format.HeaderLineCount == 0 && len(s.groups) < sampledRowCount {
+			fields[numericIndex] = "7"
 		}
 		s.groups = append(s.groups, strings.Join(fields, delimiter)+newline)
 	}
@@ -176,8 +177,13 @@ func TestAmbiguousTableHeaderMustBeDeclared(t *testing.T) {
 		{"gene,count\n", "g,1\n", ""},
 		{"\n,count\n", "g,1\n", ""},
 		{"gene;count\n", "g;1,5\n", ""},
-		{"gene,note\n", "g,\n", ""},
-		{"gene\n", "g\n", ""},
+		{"gene,note\n", "g,\n", "may be data"},
+		{"gene\n", "g\n", "may be data"},
+		{"", "bob,smoker\n", "may be data"},
+		{"Smokers,cohort\nname,status\n", "bob,smoker\n", "may be data"},
+		{"g,NA\n", "g,1\n", "may be data"},
+		{"g,<LOD\n", "g,1\n", "may be data"},
+		{"g,,x\n", "g,1,x\n", "may be data"},
 		{"# made by X, version 2\ngene,count\n", "g,1\n", "starts with #"},
 		{"#clade,count,species\n", "g,1\n", "starts with #"},
 		{"#gene,count\n", "g,1\n", "starts with #"},
@@ -219,7 +225,11 @@ func TestDeclarationDecidesWhetherATableWithoutNumbersHasAHeader(t *testing.T) {
 	rows := strings.Repeat("bob,smoker\n", 100)
 	for _, first := range []string{"name,smoker\n", "alice,smoker\n"} {
 		for _, lacksHeader := range []bool{false, true} {
-			pieces, _, err := listPieces([]byte(first+rows), 70, Format{Name: api.SplitCSV, LacksHeader: lacksHeader})
+			format := Format{Name: api.SplitCSV, LacksHeader: lacksHeader}
+			if !lacksHeader {
+				format.HeaderLineCount = 1
+			}
+			pieces, _, err := listPieces([]byte(first+rows), 70, format)
 			require.NoError(t, err)
 			pieces = slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" })
 			require.Greater(t, len(pieces), 1)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 )
 
 const (
@@ -12,29 +13,48 @@ const (
 	sampledRowCount = 32
 	// maxNumberSize is the start of a field that is matched with numberPattern.
 	maxNumberSize = 64
+	// maxSampledFieldCount bounds the columns in which a name above a number is sought.
+	maxSampledFieldCount = 1024
 )
 
-var numberPattern = regexp.MustCompile(`^ *"?[-+]?[.,]?\d[\d.,]*([eE][-+]?\d+)?"? *$`)
+var (
+	numberPattern = regexp.MustCompile(`^ *"?[-+]?[.,]?\d[\d.,]*([eE][-+]?\d+)?"? *$`)
+	// nonNamePattern matches what stands in for a number: no letter, a comparison, or the spelling of a missing or infinite value.
+	nonNamePattern = regexp.MustCompile(`(?i)^\PL*$|^[ "]*[<>]|^\PL*(n[./]?[ad]|nan|nil|null|none|missing|unknown|inf|infinity)\PL*$`)
+)
 
 // tableRow describes one of the first records of a table.
 type tableRow struct {
 	endOffset int64
 	// usedCount is fieldCount without the empty last fields.
 	fieldCount, usedCount int
-	isComment, hasNumber  bool
+	isComment             bool
+	// numberIndexes are those of the fields that are numbers, and nameIndexes of those that may name a column.
+	numberIndexes, nameIndexes []int
 }
+
+func (r tableRow) hasNumber() bool { return len(r.numberIndexes) > 0 }
 
 // readTableRow reads a record, or a line that starts with #.
 func readTableRow(r *lineReader, delimiter byte) tableRow {
 	row := tableRow{fieldCount: 1, isComment: r.peekByte() == '#'}
 	var state quoteState
 	var field []byte
-	endField := func() { row.hasNumber, field = row.hasNumber || numberPattern.Match(field), field[:0] }
+	endField := func() {
+		switch {
+		case row.fieldCount > maxSampledFieldCount && row.hasNumber():
+		case numberPattern.Match(field):
+			row.numberIndexes = append(row.numberIndexes, row.fieldCount-1)
+		case row.fieldCount <= maxSampledFieldCount && !nonNamePattern.Match(field):
+			row.nameIndexes = append(row.nameIndexes, row.fieldCount-1)
+		}
+		field = field[:0]
+	}
 	countFields := func(data []byte) {
 		for _, value := range data {
 			if value == delimiter && state != inQuotes {
-				row.fieldCount++
 				endField()
+				row.fieldCount++
 			} else if value != '\r' && value != '\n' {
 				row.usedCount, field = row.fieldCount, append(field, value)[:min(len(field)+1, maxNumberSize)]
 			}
@@ -80,6 +100,12 @@ func readTableSample(file *io.SectionReader, headerLineCount int64, delimiter by
 	return s, ignoreEOF(r.err)
 }
 
+// isNumericColumn reports whether the column with this index has a number in the second record, and no text in the later ones.
+func (s tableSample) isNumericColumn(index int) bool {
+	hasText := func(row tableRow) bool { return slices.Contains(row.nameIndexes, index) }
+	return slices.Contains(s.laterRows[0].numberIndexes, index) && !slices.ContainsFunc(s.laterRows, hasText)
+}
+
 // describeAmbiguity returns why the first record may not be the whole header, or "".
 func (s tableSample) describeAmbiguity() string {
 	rows := s.laterRows
@@ -91,10 +117,12 @@ func (s tableSample) describeAmbiguity() string {
 	case s.first.usedCount < s.maxUsedCount || s.first.usedCount > s.maxFieldCount:
 		return fmt.Sprintf("the field count is %d in its first record and up to %d in the next ones, "+
 			"so the first may be a title or a sep= line", s.first.usedCount, s.maxUsedCount)
-	case s.first.hasNumber:
+	case s.first.hasNumber():
 		return "a field of its first record is a number, so that record may be data"
-	case len(rows) > 1 && !rows[0].hasNumber && rows[1].hasNumber:
+	case len(rows) > 1 && !rows[0].hasNumber() && rows[1].hasNumber():
 		return "its third record has a number and its second has none, so the second may belong to the header"
+	case !slices.ContainsFunc(s.first.nameIndexes, s.isNumericColumn):
+		return "no column has a name in its first record and only numbers below, so that record may be data"
 	}
 	return ""
 }

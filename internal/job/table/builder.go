@@ -5,7 +5,6 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
-	"unicode"
 
 	"github.com/klauspost/compress/s2"
 
@@ -106,10 +105,6 @@ func (b *Builder) AddSheet(text string, addURL func(url string) error) error {
 	return err
 }
 
-func isInvisible(character rune) bool {
-	return unicode.IsSpace(character) || unicode.Is(unicode.Cf, character)
-}
-
 func (b *Builder) checkSize() error {
 	if b.maxSize > maxVariablesSize {
 		return fmt.Errorf("a task's variables have %d bytes and the limit is %d", b.maxSize, maxVariablesSize)
@@ -127,6 +122,11 @@ func (b *Builder) AddEach(each api.Each) error {
 	}
 	if index := slices.IndexFunc(each.Values, isInvalidText); index >= 0 {
 		return fmt.Errorf("value %d of %s has a NUL byte or invalid UTF-8", index+1, each.Name)
+	}
+	for index, value := range each.Values {
+		if err := CheckPadding(value); err != nil {
+			return fmt.Errorf("value %d of %s: %w", index+1, each.Name, err)
+		}
 	}
 	if b.taskCount *= int64(len(each.Values)); b.taskCount > maxTaskCount {
 		return newTaskCountError(b.taskCount)

@@ -27,6 +27,8 @@ type sheetReader struct {
 	endsCell [256]bool
 	// lineNumber is that of the start of remainder.
 	lineNumber int
+	// isFirstCellQuoted describes the last record.
+	isFirstCellQuoted bool
 }
 
 func newSheetReader(text string) *sheetReader {
@@ -55,17 +57,24 @@ func (r *sheetReader) detectSeparator() {
 	}
 }
 
-// readRecord appends the cells of the next record. remainder is not empty.
+// readRecord appends the cells of the next record, without the invisible characters around them that are outside quotes.
+// remainder is not empty.
 func (r *sheetReader) readRecord(cells []string) ([]string, error) {
 	for {
-		var cell string
-		if !strings.HasPrefix(r.remainder, `"`) {
-			end := r.findCellEnd()
-			cell, r.remainder = r.remainder[:end], r.remainder[end:]
-		} else if quoted, err := r.readQuotedCell(); err != nil {
-			return nil, err
+		end := r.findCellEnd()
+		cell := strings.TrimLeftFunc(r.remainder[:end], isInvisible)
+		isQuoted := strings.HasPrefix(cell, `"`)
+		if isQuoted {
+			r.remainder = r.remainder[end-len(cell):]
+			var err error
+			if cell, err = r.readQuotedCell(); err != nil {
+				return nil, err
+			}
 		} else {
-			cell = quoted
+			cell, r.remainder = strings.TrimRightFunc(cell, isInvisible), r.remainder[end:]
+		}
+		if len(cells) == 0 {
+			r.isFirstCellQuoted = isQuoted
 		}
 		cells = append(cells, cell)
 		if r.remainder == "" || !r.isSeparator(r.remainder[0]) {
@@ -97,17 +106,19 @@ func (r *sheetReader) readQuotedCell() (string, error) {
 	for ; ; end += 2 {
 		offset := strings.IndexByte(r.remainder[end:], '"')
 		if offset < 0 {
-			return "", errors.New("a quoted cell has no closing quote")
+			return "", errors.New(`a quoted cell has no closing quote; write a lone quote as """"`)
 		}
 		if end += offset; !strings.HasPrefix(r.remainder[end:], `""`) {
 			break
 		}
 	}
 	cell := r.remainder[1:end]
-	if r.remainder = r.remainder[end+1:]; r.findCellEnd() > 0 {
+	r.remainder = r.remainder[end+1:]
+	if end = r.findCellEnd(); strings.TrimLeftFunc(r.remainder[:end], isInvisible) != "" {
 		return "", errors.New("text follows the closing quote of a cell; quote the whole cell, and double its quotes")
 	}
-	r.lineNumber += strings.Count(cell, "\n")
+	r.remainder = r.remainder[end:]
+	r.lineNumber += strings.Count(cell, "\n") + strings.Count(cell, "\r") - strings.Count(cell, "\r\n")
 	return strings.ReplaceAll(cell, `""`, `"`), nil
 }
 
@@ -115,11 +126,29 @@ func isBlank(cells []string) bool {
 	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
 }
 
+// mayEncloseRows reports whether a cell has several lines, and its first and last ones would each complete a row without the quotes.
+// A table that was read with one separator may have been written with another.
+func mayEncloseRows(cells []string) bool {
+	for index, cell := range cells {
+		if strings.IndexByte(cell, '\n') < 0 && strings.IndexByte(cell, '\r') < 0 {
+			continue
+		}
+		first, last := cell[:strings.IndexAny(cell, "\r\n")], cell[strings.LastIndexAny(cell, "\r\n"):]
+		for separator := range strings.SplitSeq(separators+"|", "") {
+			if strings.Count(first, separator) == len(cells)-1-index && strings.Count(last, separator) == index {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // scanSheet visits the header and then each row that is not blank. cells is valid only during the call.
 // Its errors, and those of the visitors, name the line.
 func scanSheet(text string, visitHeader, visitRow func(cells []string) error) (err error) {
 	reader := newSheetReader(text)
-	var cells []string
+	var cells, names []string
+	var isHeaderQuoted bool
 	// A spreadsheet may save empty columns after the named ones.
 	var width, columnCount, rowCount int
 	visitRecord := func() error {
@@ -128,16 +157,24 @@ func scanSheet(text string, visitHeader, visitRow func(cells []string) error) (e
 			return nil
 		case slices.ContainsFunc(cells, isInvalidText):
 			return errors.New("it has a NUL byte or invalid UTF-8; save the table as UTF-8")
+		case !reader.isFirstCellQuoted && strings.HasPrefix(cells[0], "#"):
+			return errors.New("it starts with #, but a table has no comments; delete the line or its #, or quote the cell if the # is part of a value")
 		case width == 0:
 			for width, columnCount = len(cells), len(cells); cells[columnCount-1] == ""; {
 				columnCount--
 			}
-			return visitHeader(slices.Clone(cells[:columnCount]))
+			names, isHeaderQuoted = slices.Clone(cells[:columnCount]), reader.isFirstCellQuoted
+			return visitHeader(names)
 		case len(cells) != width:
 			return fmt.Errorf("the row has %d cells and the header has %d; quote a cell that contains a separator, "+
 				"and remove any title above the header", len(cells), width)
 		case !isBlank(cells[columnCount:]):
 			return errors.New("the row has a cell in a column without a name; remove any title above the header")
+		case !isHeaderQuoted && mayEncloseRows(cells):
+			return fmt.Errorf(`a quote joins the lines up to line %d, which could be rows of their own; write a lone quote as """", `+
+				"or quote the header's names if a cell has several lines", reader.lineNumber-1)
+		case columnCount > 1 && slices.Equal(cells[:columnCount], names):
+			return errors.New("the row repeats the header, as in two joined tables; delete it")
 		}
 		rowCount++
 		return visitRow(cells[:columnCount])

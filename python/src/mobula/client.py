@@ -7,10 +7,11 @@ from pathlib import Path
 from typing import Unpack
 
 from . import objects
+from .errors import ApiError
 from .job import Job
 from .messages import JobOptions, JobState, JobStatus
 from .settings import load_settings
-from .spec import Phase, Table, format_table, format_value
+from .spec import DataFrame, Phase, Table, format_table, format_value
 from .transport import LONG_HOLD_TIME, Transport
 
 JOB_PAGE_SIZE = 1000
@@ -67,7 +68,12 @@ class Client:
         listed_assets = [assets] if isinstance(assets, (str, os.PathLike)) else assets
         spec["assets"] = [{"url": self._resolve_asset(asset)} for asset in listed_assets]
         request = {"token": token or secrets.token_hex(16), "spec": spec}
-        return self.get_job(self._transport.call("POST", "jobs", request, LONG_HOLD_TIME)["id"])
+        try:
+            return self.get_job(self._transport.call("POST", "jobs", request, LONG_HOLD_TIME)["id"])
+        except ApiError as error:
+            if isinstance(tasks, DataFrame) and "the table of tasks, line" in error.message:
+                error.add_note('Line 2 is the first row. To quote every cell, pass tasks=frame.to_dict("records").')
+            raise
 
     def _resolve_asset(self, asset: Asset) -> str:
         if isinstance(asset, str) and asset.startswith("s3://"):

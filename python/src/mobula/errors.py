@@ -28,6 +28,10 @@ class UnreachableError(MobulaError):
     is_transient = True
 
 
+class CertificateError(MobulaError):
+    """No gateway has a certificate that the client trusts."""
+
+
 class ChecksumError(MobulaError):
     """Received bytes do not match their checksum."""
 

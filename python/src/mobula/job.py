@@ -130,17 +130,21 @@ class Job:
     def stream_output(self, *, join: JoinMode | None = None, check: bool = True) -> Iterator[bytes]:
         """Yield the bytes of read_output in pieces. They are complete and verified only if no exception follows."""
         self.wait(check=check)
-        offset = 0
+        offset, prefix_checksum = 0, 0
 
         def build_request() -> Request:
             query = {"offset": str(offset)} | ({"join": join} if join else {})
+            if offset > 0:
+                # A broken reply has no trailer, so the gateway verifies what has been received.
+                query["prefix_checksum"] = format_checksum(prefix_checksum)
             return Request("GET", f"{API_PREFIX}{self._path}/outputs", query, hold_time=LONG_HOLD_TIME)
 
         def read_pieces(response: HTTPResponse) -> Iterator[bytes]:
-            nonlocal offset
+            nonlocal offset, prefix_checksum
             checksum, trailers = 0, dict[str, str]()
             for data in read_chunks(response, trailers):
-                checksum, offset = crc64nvme(data, checksum), offset + len(data)
+                checksum, prefix_checksum = crc64nvme(data, checksum), crc64nvme(data, prefix_checksum)
+                offset += len(data)
                 yield data
             if "mobula-error" in trailers:
                 raise convert_error(json.loads(trailers["mobula-error"]))

@@ -2,7 +2,9 @@
 
 import base64
 import hashlib
+import re
 from collections.abc import Iterator
+from datetime import UTC, datetime, timedelta
 from http.client import HTTPResponse
 from pathlib import Path
 
@@ -14,6 +16,9 @@ from .transport import Request, Transport
 MAX_ASSET_FILE_COUNT = 10_000
 MAX_LOCAL_ASSET_SIZE = 1 << 30
 """A file is read into memory, and sent in one request."""
+MAX_UNRENEWED_ASSET_AGE = timedelta(days=3)
+"""An older file is written again, because it may expire before the job has pinned it."""
+PARTIAL_DOWNLOAD_PATTERN = re.compile(r"\.mobula-([0-9a-f]+|[A-Z2-7]{26,})\.partial")
 
 
 def format_checksum(checksum: int) -> str:
@@ -49,6 +54,8 @@ def upload_asset(transport: Transport, path: Path) -> str:
     listing = "".join(f"{digest.hex()} {name!a}\n" for name, (_, digest) in digests.items())
     bucket = transport.call("PUT", "user-bucket")["name"]
     prefix = f"assets/{hashlib.sha256(listing.encode()).hexdigest()}/"
+    if path.is_dir():
+        prefix += f"{len(digests)}-files/"  # The service rejects a directory with another number.
     for name, (file, digest) in digests.items():
         data = file.read_bytes()
         if hashlib.sha256(data).digest() != digest:
@@ -65,7 +72,7 @@ def _list_files(path: Path, name: str) -> Iterator[tuple[str, Path]]:
         return
     for entry in sorted(path.iterdir()):
         # Python's own cache would change the asset's digest, and so prevent the reuse of results.
-        if entry.name != "__pycache__":
+        if entry.name != "__pycache__" and not PARTIAL_DOWNLOAD_PATTERN.fullmatch(entry.name):
             yield from _list_files(entry, f"{name}/{entry.name}")
 
 
@@ -73,7 +80,8 @@ def _store_unless_present(transport: Transport, bucket: str, key: str, data: byt
     checksum = crc64nvme(data)
     try:
         stored = transport.call("GET", "stat", bucket=bucket, key=key, skip_copies="true")
-        if (stored["size"], stored["checksum"]) == (len(data), format_checksum(checksum)):
+        is_recent = datetime.now(UTC) - datetime.fromisoformat(stored["modified_at"]) < MAX_UNRENEWED_ASSET_AGE
+        if is_recent and (stored["size"], stored["checksum"]) == (len(data), format_checksum(checksum)):
             return
     except ApiError as error:
         if error.status != 404:

@@ -1,8 +1,8 @@
 """The phases of a job, and its table of tasks."""
 
-import csv
 import io
 import os
+import re
 import sys
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import asdict, dataclass, field
@@ -82,17 +82,22 @@ def format_value(value: object) -> str:
 
 
 def format_table(table: Table) -> str:
-    """Return the CSV text of table. Each cell is quoted, so that no separator in it is taken for the table's."""
+    """Return the CSV text of table.
+
+    The values of mappings are exact, so they are quoted. A DataFrame has usually been read from a sheet, so its cells
+    are quoted as a spreadsheet quotes them, and the service applies its rules for padding, comments and lone quotes.
+    """
     lines = _iterate_data_frame(table) if isinstance(table, DataFrame) else _iterate_mappings(table)
+    needs_quotes = re.compile(r'[,;\t"\r\n]' if isinstance(table, DataFrame) else "").search
     text = io.StringIO()
-    writer = csv.writer(text, quoting=csv.QUOTE_ALL)
     index = -1
     for index, line in enumerate(lines):
         cells = [format_value(value) for value in line]
         # The service skips such a line, as a blank one of a spreadsheet. Its task would be missing.
         if not "".join(cells).strip():
             raise ValueError(f"row {index - 1} of tasks has only empty cells" if index else "tasks has no column names")
-        writer.writerow(cells)
+        text.write(",".join('"' + cell.replace('"', '""') + '"' if needs_quotes(cell) else cell for cell in cells))
+        text.write("\r\n")
     if index < 1:
         raise ValueError("tasks has no rows")
     return text.getvalue()
@@ -104,7 +109,12 @@ def _iterate_data_frame(frame: DataFrame) -> Iterator[Iterable[object]]:
         raise ValueError(f"tasks has {frame.columns.nlevels} levels of column names, expected 1: {frame.columns[0]!r}")
     # An index without a name only numbers the rows.
     levels = [(name, level) for level, name in enumerate(frame.index.names) if name is not None]
-    columns = [(name, frame.index.get_level_values(level)) for name, level in levels] + list(frame.items())
+    columns = list(frame.items())
+    for name, level in reversed(levels):
+        values = frame.index.get_level_values(level)
+        # set_index(drop=False) leaves a copy of the column.
+        if not any(other_name == name and values.array.equals(other.array) for other_name, other in columns):
+            columns.insert(0, (name, values))
     yield [name for name, _ in columns]
     # The elements of an array keep their type, so the float32 0.1 is not printed as a float64.
     yield from zip(*(column.array for _, column in columns), strict=True)

@@ -17,7 +17,7 @@ from botocore.auth import S3SigV4Auth
 from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
-from .errors import ApiError, MobulaError, UnreachableError
+from .errors import ApiError, CertificateError, ChecksumError, MobulaError, UnreachableError
 from .settings import Settings
 
 API_PREFIX = "/_mobula/v1/"
@@ -72,6 +72,7 @@ class Transport:
     ) -> Iterator[Item]:
         """Yield the items of read. After a transient error, build_request must select what follows those."""
         invocation_id, failure_count, first_failure = str(uuid.uuid4()), 0, 0.0
+        untrusted_indexes = set[int]()
         while True:
             index = self._endpoint_index
             retry_headers = {"Amz-Sdk-Invocation-Id": invocation_id, "Amz-Sdk-Request": f"attempt={failure_count + 1}"}
@@ -81,11 +82,17 @@ class Transport:
                         failure_count = 0
                         yield item
                 return
+            except CertificateError:
+                # Nothing was sent, and another gateway's certificate may be valid.
+                untrusted_indexes.add(index)
+                if len(untrusted_indexes) == len(self._endpoints):
+                    raise
+                self._endpoint_index = (index + 1) % len(self._endpoints)
             except MobulaError as error:
                 if failure_count == 0:
                     first_failure = time.monotonic()
                 failure_count += 1
-                has_tried_all = failure_count >= len(self._endpoints)
+                has_tried_all = failure_count + len(untrusted_indexes) >= len(self._endpoints)
                 if not error.is_transient or (
                     has_tried_all and time.monotonic() - first_failure >= self._retry_timeout
                 ):
@@ -115,7 +122,7 @@ class Transport:
                         raise _read_error(response)
                     yield response
             except ssl.SSLCertVerificationError as error:
-                raise MobulaError(f"gateway {endpoint}: {error}; set AWS_CA_BUNDLE to the cluster's CA") from error
+                raise CertificateError(f"gateway {endpoint}: {error}; set AWS_CA_BUNDLE to the cluster's CA") from error
             except (OSError, http.client.HTTPException) as error:
                 raise UnreachableError(f"gateway {endpoint}: {error!r}") from error
 
@@ -131,7 +138,7 @@ def convert_error(fields: Mapping[str, Any]) -> ApiError:
     return ApiError(fields["status"], fields["code"], fields["message"])
 
 
-def _read_error(response: http.client.HTTPResponse) -> ApiError:
+def _read_error(response: http.client.HTTPResponse) -> MobulaError:
     """Decode an error of either API. A reply to HEAD, or from a proxy, has only its status."""
     body = response.read(64 << 10)
     try:
@@ -142,6 +149,8 @@ def _read_error(response: http.client.HTTPResponse) -> ApiError:
     except (ValueError, ElementTree.ParseError):
         fields = {"message": body[:200].decode(errors="replace").strip()}
     code, retry_after = fields.get("code") or response.reason, response.getheader("Retry-After", "")
+    if code == "BadDigest" and body.startswith(b"{"):
+        return ChecksumError(f"the bytes that were received before a resumption are damaged: {fields['message']}")
     delay = int(retry_after) if code == "SlowDown" and retry_after.isdigit() else 0
     return ApiError(response.status, code, fields.get("message") or "", delay)
 

@@ -1,0 +1,87 @@
+package table
+
+// These checks refuse values that a person would read differently from a program.
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
+)
+
+func isInvisible(character rune) bool {
+	return unicode.IsSpace(character) || character >= utf8.RuneSelf && unicode.Is(unicode.Cf, character)
+}
+
+// CheckPadding fails if a value of --each has invisible characters around its text. A value that has only those is deliberate.
+func CheckPadding(value string) error {
+	if trimmed := strings.TrimFunc(value, isInvisible); trimmed != value && trimmed != "" {
+		return fmt.Errorf("%+.200q has a space or an invisible character at its start or end; remove it, "+
+			"or give the value as a quoted cell of --tasks", value)
+	}
+	return nil
+}
+
+// CheckListLine fails if a line of the list of the variable name, which is not blank, may not be meant as a value.
+func CheckListLine(name, line string) error {
+	var problem string
+	switch {
+	case line[0] == '#':
+		problem = "starts with #, but a list has no comments; delete the line"
+	case line == name:
+		problem = "is the variable's name, but a list has no header; delete the line"
+	case line[0] == '"' && strings.Count(line, `"`) == 2 && strings.HasSuffix(line, `"`):
+		problem = "has quotes, which would be part of the value; remove them"
+	case strings.IndexByte(separators, line[len(line)-1]) >= 0 && len(line) > 1:
+		problem = "ends in a separator, as if a spreadsheet had saved empty columns; remove it"
+	default:
+		return CheckPadding(line)
+	}
+	return fmt.Errorf("%.200q %s, or give the value as a quoted cell of --tasks", line, problem)
+}
+
+// normalizeAppearance returns one text for all values that look like value.
+func normalizeAppearance(value string) string {
+	if !strings.ContainsFunc(value, func(character rune) bool { return character <= ' ' || character >= utf8.RuneSelf }) {
+		return value
+	}
+	visible := strings.Map(func(character rune) rune {
+		if unicode.Is(unicode.Cf, character) {
+			return -1
+		} else if unicode.Is(unicode.Pd, character) {
+			return '-'
+		}
+		return character
+	}, value)
+	return norm.NFC.String(strings.Join(strings.Fields(visible), " "))
+}
+
+// CheckGroupColumn fails if grouping a valid sheet by its column name would join different samples, or divide one.
+func CheckGroupColumn(sheet, name string) error {
+	var columnIndex int
+	findColumn := func(names []string) error { columnIndex = slices.Index(names, name); return nil }
+	// Of two values that look alike, one is not normalized. Only such values are kept, which bounds the memory for usual sheets.
+	unnormalizedValues := map[string]string{}
+	checkRow := func(cells []string) error {
+		value := cells[columnIndex]
+		normalized := normalizeAppearance(value)
+		if normalized == "" {
+			return fmt.Errorf("the column %s of group-by is empty, as below a merged cell; give every row its value", name)
+		}
+		if other, exists := unnormalizedValues[normalized]; exists && other != value {
+			return fmt.Errorf("the column %s of group-by has %+.200q here and %+.200q in another row, which look alike but would be two groups; "+
+				"spell them the same, or visibly different", name, value, other)
+		}
+		if value != normalized {
+			unnormalizedValues[normalized] = value
+		}
+		return nil
+	}
+	if err := scanSheet(sheet, findColumn, checkRow); err != nil || len(unnormalizedValues) == 0 {
+		return err
+	}
+	return scanSheet(sheet, findColumn, checkRow) // The normalized spelling may come first.
+}

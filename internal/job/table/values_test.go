@@ -1,0 +1,35 @@
+package table
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGroupColumnHasOneVisibleValueForEachGroup(t *testing.T) {
+	for rows, expected := range map[string]string{
+		"1,s1\n2,s1 \n3,S1\n4,s 1\n5,s 1\n": "",
+		"1,s1\n2,\n":                        "line 3: the column sample of group-by is empty",
+		"1,\" \u200b\"\n":                   "line 2: the column sample of group-by is empty",
+		"1,s1\n2,\"s1 \"\n":                 `line 2: the column sample of group-by has "s1" here and "s1 " in another row`,
+		"1,s\u200b1\n2,s1\n":                `line 3: the column sample of group-by has "s1" here and "s\u200b1"`,
+		"1,s\u00a01\n2,s  1\n":              "look alike",
+		"1,\u00e9\n2,e\u0301\n":             "look alike",
+		"1,s-1\n2,s\u20131\n":               "look alike",
+	} {
+		if err := CheckGroupColumn("lane,sample\n"+rows, "sample"); expected == "" {
+			require.NoError(t, err, "%q", rows)
+		} else {
+			require.ErrorContains(t, err, expected, "%q", rows)
+		}
+	}
+}
+
+func TestListLinesThatMayNotBeValuesAreRejected(t *testing.T) {
+	for _, line := range []string{"chr2 ", "\u00a0chr2", "chr2\t", "#chr2", "region", `"chr2"`, "chr2,,"} {
+		require.ErrorContains(t, CheckListLine("region", line), "as a quoted cell of --tasks", "%q", line)
+	}
+	for _, line := range []string{"chr2:1,000-2,000", "a b", "a#b", `"a" "b"`, `"`, ",", "chr1\t1\t9"} {
+		require.NoError(t, CheckListLine("region", line), "%q", line)
+	}
+}
