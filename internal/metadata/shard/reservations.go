@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -207,8 +208,11 @@ func (l *fileLinker) linkFile(reservation *fileReservation) (isLinked bool) {
 	file, state := m.decodeReservedFile(&l.decoder, reservation.getEncodedFile()), *reservation.getState()
 	m.removeReservation(reservation)
 	*object = metadatapb.Object{
-		Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: max(file.ModifiedUnixMs, m.header.ClockUnixMs),
-		Attributes: file.Attributes, Siblings: file.Siblings,
+		Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: file.ModifiedUnixMs, Attributes: file.Attributes, Siblings: file.Siblings,
+	}
+	// The shards' clocks differ, so this gave the files of one task several times. Lifecycle rules read Object.ClockUnixMs.
+	if !m.HasVersion(format.Version5) {
+		object.ModifiedUnixMs = max(file.ModifiedUnixMs, m.header.ClockUnixMs)
 	}
 	if isVersioned(bucket, m.getBucket(bucket.Id, false)) {
 		object.Key = file.Key

@@ -246,3 +246,14 @@ func TestBackupRefusesReservationsUntilItsSnapshotOrItsTimeout(t *testing.T) {
 	require.Nil(t, s.reserveFiles(newFileBatch("b")))
 	require.Equal(t, metadatapb.Code_CODE_NO_SUCH_BACKUP, setIndex(2))
 }
+
+func TestLinkedFileKeepsTheTimeOfItsTask(t *testing.T) {
+	s := newReservationScenario(t, "a")
+	batch := newFileBatch("a")
+	batch.Files[0].ModifiedUnixMs = 1000
+	require.Nil(t, s.reserveFiles(batch))
+	s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_SetClock{SetClock: 2000}})
+	require.Nil(t, s.linkFiles("a"))
+	linked := s.findObject("a")
+	require.Equal(t, []int64{1000, 2000}, []int64{linked.ModifiedUnixMs, linked.ClockUnixMs})
+}
