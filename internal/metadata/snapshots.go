@@ -322,6 +322,40 @@ func (c *Client) ListSnapshotWriters(
 	})
 }
 
+var errEnoughKeys = errors.New("the listing has exceeded its limit")
+
+// ListLookupKeys returns the sorted keys of the snapshot's selector with LookupOnly and this prefix.
+// It stops soon after maxCount keys. It needs format version 5.
+func (c *Client) ListLookupKeys(
+	ctx context.Context, snapshot *Snapshot, bucket *metadatapb.BucketRef, prefix string, maxCount int,
+) (keys []string, _ error) {
+	var mutex sync.Mutex
+	request := &metadatapb.PinQuery{SnapshotId: snapshot.ID, LookupScope: &metadatapb.NamedKey{Bucket: bucket, Key: prefix}}
+	err := c.forEachShard(ctx, func(ctx context.Context, shardID uint32) error {
+		query := &metadatapb.Query{MinimumIndex: snapshot.Indexes[shardID], Operation: &metadatapb.Query_ScanPin{ScanPin: request}}
+		return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetEncodedPinned, func(page [][]byte) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, encoded := range page {
+				var pinned metadatapb.PinnedObject
+				if err := pinned.UnmarshalVT(encoded); err != nil {
+					return rpc.Errorf(rpc.Corrupt, "decode a pinned object of shard %d: %w", shardID, err)
+				}
+				keys = append(keys, pinned.Key)
+			}
+			if len(keys) > maxCount {
+				return errEnoughKeys
+			}
+			return nil
+		})
+	})
+	if err != nil && len(keys) <= maxCount {
+		return nil, err
+	}
+	slices.Sort(keys)
+	return keys, nil
+}
+
 // GetPinnedObjects returns one entry for each key, in order, with the locations of its copies as the nearest replica
 // has them now. It needs no quorum. A key that the snapshot neither names nor selects is an Invalid error.
 func (c *Client) GetPinnedObjects(ctx context.Context, snapshot *Snapshot, keys []*metadatapb.NamedKey) ([]*metadatapb.PinnedObject, error) {

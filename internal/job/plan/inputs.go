@@ -146,6 +146,9 @@ func BuildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 	sidecars, err := GetPinnedObjects(ctx, records, plan, sidecarKeys...)
 	for index, sidecar := range sidecars {
 		task := sidecarTasks[index]
+		if err := CheckSidecarAttempt(plan, task.Input, sidecar); err != nil && task.Failure == nil {
+			task.Failure = NewFailure(api.InputUnavailable, "%v", err)
+		}
 		task.Sidecars = append(task.Sidecars, sidecar.StripForTask())
 		if sidecar.Object == nil && task.Failure == nil {
 			task.Failure = NewFailure(api.InputNotFound, "sidecar %s did not exist when the job started", FormatURL(plan, sidecar.BucketId, sidecar.Key))

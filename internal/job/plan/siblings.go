@@ -5,16 +5,19 @@ package plan
 // one attempt. See journal/file-reservations.md.
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
+
+// maxClockSkew is what a signature allows between a client and a gateway.
+const maxClockSkew = 15 * time.Minute
 
 // ComputeKeyHash returns an element of Siblings.KeyHashes. The value is stored.
 func ComputeKeyHash(bucketID uint64, key string) uint64 {
@@ -52,8 +55,14 @@ func isOutdatedSibling(pinned, other *metadatapb.PinnedObject) bool {
 		return false
 	}
 	// If both tasks wrote both keys, the later one has lost a file, whatever the clocks say.
-	return slices.Contains(siblings.GetKeyHashes(), ComputeKeyHash(pinned.BucketId, pinned.Key)) ||
-		other.Object.ModifiedUnixMs < pinned.Object.ModifiedUnixMs
+	if slices.Contains(siblings.GetKeyHashes(), ComputeKeyHash(pinned.BucketId, pinned.Key)) {
+		return true
+	}
+	publishedUnixMs := pinned.Object.ModifiedUnixMs
+	if other.Object.FirstIndex != 0 { // It has become current again.
+		publishedUnixMs += maxClockSkew.Milliseconds()
+	}
+	return !other.IsLatestWrite && other.Object.ModifiedUnixMs < publishedUnixMs
 }
 
 func newSiblingError(plan *jobpb.Plan, first, second *metadatapb.PinnedObject) error {
@@ -63,13 +72,13 @@ func newSiblingError(plan *jobpb.Plan, first, second *metadatapb.PinnedObject) e
 }
 
 // CheckSidecarAttempt covers a task with many files, which lists only some as siblings. Two attempts of such a task are
-// taken to write the same names.
+// taken to write the same names. It also refuses a stale index, for which sidecar must have its attributes.
 func CheckSidecarAttempt(plan *jobpb.Plan, input, sidecar *metadatapb.PinnedObject) error {
 	own, other := input.GetObject().GetSiblings(), sidecar.GetObject().GetSiblings()
 	if own.GetTaskHash() != 0 && own.TaskHash == other.GetTaskHash() && own.AttemptHash != other.AttemptHash {
 		return newSiblingError(plan, input, sidecar)
 	}
-	return nil
+	return checkIndexVersion(plan, input, sidecar)
 }
 
 // checkTaskSiblings fails a task whose input and sidecars do not belong together, and then drops their siblings.
@@ -78,11 +87,7 @@ func checkTaskSiblings(plan *jobpb.Plan, task *jobpb.Task) {
 		return
 	}
 	objects := append([]*metadatapb.PinnedObject{task.Input}, task.Sidecars...)
-	err := CheckSiblings(plan, objects)
-	for _, sidecar := range task.Sidecars {
-		err = cmp.Or(err, CheckSidecarAttempt(plan, task.Input, sidecar))
-	}
-	if err != nil && task.Failure == nil {
+	if err := CheckSiblings(plan, objects); err != nil && task.Failure == nil {
 		task.Failure = NewFailure(api.InputUnavailable, "%v", err)
 	}
 	for _, pinned := range objects {

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
@@ -24,6 +25,7 @@ const (
 // asset is an object, or a directory if its key is empty or ends in a slash.
 type asset struct {
 	jobplan.Location
+	bucket *metadatapb.BucketRef
 	// keys are its objects, once they have been listed.
 	keys []string
 }
@@ -66,15 +68,62 @@ func (p *parsedSpec) parseAssets(spec *api.JobSpec) error {
 	return nil
 }
 
-// resolveAssets lists the directories among assets, and adds every file to the plan.
-func (r *resolver) resolveAssets(ctx context.Context, assets []asset) error {
+// resolveAssets adds the assets to snapshot. A directory is a selector, so the snapshot waits for files that are being
+// published there. Its listing only keeps one that is absent or too large from being pinned.
+func (r *resolver) resolveAssets(ctx context.Context, assets []asset, snapshot *metadata.SnapshotRequest) (err error) {
 	for index := range assets {
 		a := &assets[index]
-		bucket, err := r.resolveReadable(ctx, a.Location)
-		if err != nil {
+		if a.bucket, err = r.resolveReadable(ctx, a.Location); err != nil {
 			return err
 		}
-		if a.keys, err = r.service.listAssetKeys(ctx, r.plan, bucket.Id, *a); err != nil {
+		if !a.isDirectory() {
+			a.keys = []string{a.Key}
+			snapshot.Keys = append(snapshot.Keys, &metadatapb.NamedKey{Bucket: a.bucket, Key: a.Key, LookupOnly: true})
+			continue
+		}
+		if a.keys, err = r.service.listAssetKeys(ctx, r.plan, *a); err != nil {
+			return err
+		}
+		if err := checkAssetFileCount(assets[:index+1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listAssetSelectors returns the selectors of the directories among assets.
+func listAssetSelectors(assets []asset) (selectors []*metadatapb.Selector) {
+	for _, a := range assets {
+		if a.isDirectory() {
+			selectors = append(selectors, &metadatapb.Selector{Bucket: a.bucket, Prefix: a.Key, LookupOnly: true, Rules: &metadatapb.MatchRules{}})
+		}
+	}
+	return selectors
+}
+
+// checkAssetFileCount fails if the last of assets has no files, or all have too many.
+func checkAssetFileCount(assets []asset) error {
+	last, fileCount := assets[len(assets)-1], 0
+	for _, a := range assets {
+		fileCount += len(a.keys)
+	}
+	switch {
+	case len(last.keys) == 0:
+		return rpc.Errorf(rpc.Invalid, "asset %s matches no object", last.Location)
+	case fileCount > api.MaxAssetFileCount:
+		return rpc.Errorf(rpc.Invalid, "the assets have more than the limit of %d files; pack %s with tar and unpack it with init", api.MaxAssetFileCount, last.Location)
+	}
+	return nil
+}
+
+// addAssetFiles adds the files that the plan's snapshot has of each asset to the plan.
+func (s *Service) addAssetFiles(ctx context.Context, plan *jobpb.Plan, assets []asset) (err error) {
+	for index := range assets {
+		a := &assets[index]
+		if a.keys, err = s.listPinnedAssetKeys(ctx, plan, *a); err != nil {
+			return err
+		}
+		if err := checkAssetFileCount(assets[:index+1]); err != nil {
 			return err
 		}
 		if err := api.CheckUploadedDirectory(a.Key, len(a.keys)); err != nil {
@@ -88,32 +137,46 @@ func (r *resolver) resolveAssets(ctx context.Context, assets []asset) error {
 			if _, isParent := slices.BinarySearchFunc(a.keys, key+"/", compareWithPrefix); isParent || !sandbox.IsValidPath(name) {
 				return rpc.Errorf(rpc.Invalid, "key %q of asset %s cannot be the path of a file", key, a.Location)
 			}
-			r.plan.Assets = append(r.plan.Assets, &metadatapb.NamedKey{Bucket: bucket, Key: key, LookupOnly: true})
-			r.plan.AssetNames = append(r.plan.AssetNames, name)
-		}
-		if len(r.plan.Assets) > api.MaxAssetFileCount {
-			return rpc.Errorf(rpc.Invalid, "the assets have more than the limit of %d files; pack %s with tar and unpack it with init", api.MaxAssetFileCount, a.Location)
+			plan.Assets = append(plan.Assets, &metadatapb.NamedKey{Bucket: a.bucket, Key: key, LookupOnly: true})
+			plan.AssetNames = append(plan.AssetNames, name)
 		}
 	}
 	return nil
+}
+
+func (s *Service) listPinnedAssetKeys(ctx context.Context, plan *jobpb.Plan, a asset) ([]string, error) {
+	switch {
+	case !a.isDirectory():
+		return a.keys, nil
+	case format.GetActive() >= format.Version5:
+		snapshot := &metadata.Snapshot{ID: plan.SnapshotId, Indexes: plan.SnapshotIndexes}
+		return s.objects.Metadata.ListLookupKeys(ctx, snapshot, a.bucket, a.Key, api.MaxAssetFileCount)
+	}
+	// A shard of version 4 cannot list them, so the listings before and after the snapshot must agree.
+	keys, err := s.listAssetKeys(ctx, plan, a)
+	if err == nil && !slices.Equal(keys, a.keys) {
+		err = newAssetChangedError(a)
+	}
+	return keys, err
+}
+
+func newAssetChangedError(a asset) error {
+	return rpc.Errorf(rpc.NotReady, "the keys of asset %s changed during the submission", a.Location)
 }
 
 func compareWithPrefix(key, prefix string) int {
 	return strings.Compare(key[:min(len(key), len(prefix))], prefix)
 }
 
-// listAssetKeys stops soon after api.MaxAssetFileCount keys.
-func (s *Service) listAssetKeys(ctx context.Context, plan *jobpb.Plan, bucketID uint64, a asset) (keys []string, err error) {
-	if !a.isDirectory() {
-		return []string{a.Key}, nil
-	}
+// listAssetKeys lists a directory as it is now, and stops soon after api.MaxAssetFileCount keys.
+func (s *Service) listAssetKeys(ctx context.Context, plan *jobpb.Plan, a asset) (keys []string, err error) {
 	for options := (metadata.ListOptions{Prefix: a.Key, Limit: assetPageSize}); len(keys) <= api.MaxAssetFileCount; {
-		listing, err := s.objects.ListObjects(ctx, jobplan.GetBucket(plan, bucketID), options)
+		listing, err := s.objects.ListObjects(ctx, jobplan.GetBucket(plan, a.bucket.Id), options)
 		if err != nil {
 			return nil, err
 		}
 		for _, stored := range listing.Objects {
-			if !strings.HasSuffix(stored.Key, "/") {
+			if !strings.HasSuffix(stored.Key, "/") || stored.Blob.GetSize() > 0 {
 				keys = append(keys, stored.Key)
 			}
 		}
@@ -121,15 +184,14 @@ func (s *Service) listAssetKeys(ctx context.Context, plan *jobpb.Plan, bucketID 
 			break
 		}
 	}
-	if len(keys) == 0 {
-		return nil, rpc.Errorf(rpc.Invalid, "asset %s matches no object", a.Location)
-	}
 	return keys, nil
 }
 
-// summarizeAssets sets the plan's asset summaries from its snapshot. A directory is listed before the
-// snapshot is pinned, so it is listed again: if both listings agree, the snapshot has the whole directory.
+// summarizeAssets sets the plan's asset files and summaries from its snapshot.
 func (s *Service) summarizeAssets(ctx context.Context, plan *jobpb.Plan, assets []asset) error {
+	if err := s.addAssetFiles(ctx, plan, assets); err != nil {
+		return err
+	}
 	pinned, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, plan.Assets...)
 	if err != nil {
 		return err
@@ -140,15 +202,12 @@ func (s *Service) summarizeAssets(ctx context.Context, plan *jobpb.Plan, assets 
 	for _, a := range assets {
 		files := pinned[:len(a.keys)]
 		pinned = pinned[len(a.keys):]
-		keys, err := s.listAssetKeys(ctx, plan, files[0].BucketId, a)
 		isComplete := !slices.ContainsFunc(files, func(file *metadatapb.PinnedObject) bool { return file.Object == nil })
 		switch {
-		case err != nil:
-			return err
 		case !isComplete && !a.isDirectory():
 			return rpc.Errorf(rpc.Invalid, "asset %s does not exist; the URL of a directory ends in a slash", a.Location)
-		case !isComplete || !slices.Equal(keys, a.keys):
-			return rpc.Errorf(rpc.NotReady, "the keys of asset %s changed during the submission", a.Location)
+		case !isComplete:
+			return newAssetChangedError(a)
 		}
 		digest := sha256.New()
 		for _, file := range files {

@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -137,7 +138,9 @@ func (s *Service) findRemovedImage(ctx context.Context, user *clusterpb.User, pl
 
 func (s *Service) getShellTask(ctx context.Context, resolved *resolvedSpec) (*jobpb.Task, error) {
 	plan := resolved.plan
-	inputs, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, resolved.snapshot.Keys[len(plan.Assets)])
+	keys := resolved.snapshot.Keys
+	input := keys[slices.IndexFunc(keys, func(key *metadatapb.NamedKey) bool { return !key.LookupOnly })]
+	inputs, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, input)
 	if err != nil {
 		return nil, err
 	}

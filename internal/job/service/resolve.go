@@ -60,7 +60,7 @@ func (s *Service) EnsureUserBucket(ctx context.Context, user *clusterpb.User) (*
 type resolvedSpec struct {
 	plan     *jobpb.Plan
 	snapshot metadata.SnapshotRequest
-	// selectors has the input of each selector of snapshot.
+	// selectors has the input of each of the first selectors of snapshot.
 	selectors []input
 	// arguments are the INPUT arguments as they were written.
 	arguments []string
@@ -168,13 +168,14 @@ func (s *Service) resolveWritable(ctx context.Context, user *clusterpb.User, pre
 	return bucket, s.objects.Authorize(ctx, user, bucket, prefix.Key, cluster.PermissionWrite)
 }
 
-// resolveSnapshot fills resolved.snapshot. Its keys are the assets, and then each named input with its sidecars.
+// resolveSnapshot fills resolved.snapshot. Its keys are the assets that are objects, and then each named input with its
+// sidecars. Its selectors are those of the inputs, and then the directories among the assets.
 func (r *resolver) resolveSnapshot(ctx context.Context, parsed *parsedSpec, resolved *resolvedSpec) error {
-	if err := r.resolveAssets(ctx, parsed.assets); err != nil {
+	snapshot := &resolved.snapshot
+	snapshot.Keys = make([]*metadatapb.NamedKey, 0, len(parsed.assets)+len(parsed.inputs))
+	if err := r.resolveAssets(ctx, parsed.assets, snapshot); err != nil {
 		return err
 	}
-	snapshot := &resolved.snapshot
-	snapshot.Keys = append(make([]*metadatapb.NamedKey, 0, len(r.plan.Assets)+len(parsed.inputs)), r.plan.Assets...)
 	for position, source := range parsed.inputs {
 		add := r.addNamedKey
 		if source.selection != nil {
@@ -184,6 +185,7 @@ func (r *resolver) resolveSnapshot(ctx context.Context, parsed *parsedSpec, reso
 			return err
 		}
 	}
+	snapshot.Selectors = append(snapshot.Selectors, listAssetSelectors(parsed.assets)...)
 	if parsed.table.HasSheet() {
 		resolved.adaptToSheet()
 		return nil

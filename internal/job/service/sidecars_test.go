@@ -3,10 +3,16 @@ package service_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/publish"
+	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 )
 
@@ -33,4 +39,62 @@ func TestSidecarsDoNotCountAsGlobs(t *testing.T) {
 	}
 	_, err := f.jobs.DryRunJob(t.Context(), f.user, &spec)
 	require.ErrorContains(t, err, "matches no object", "the snapshot was pinned and searched")
+}
+
+// The other versions of the index have no siblings, like a client's, and times that are wrong by a minute.
+func TestSiblingCheckDoesNotDependOnClocks(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	require.NoError(t, f.objects.SetVersioning(t.Context(), f.bucket, clusterpb.Versioning_VERSIONING_ENABLED))
+	f.bucket = f.objects.Member.GetMap().GetBucketByID(f.bucket.Id)
+	putIndex := func(offset time.Duration) {
+		skewed := f.stagePair(fmt.Sprint(offset), true)
+		batch := &metadata.FileBatch{
+			Header: &metadatapb.FileBatch{
+				JobId: skewed.record.Plan.Id, Epoch: skewed.record.Epoch, StagingBucketId: jobplan.SharedBucket.Id,
+				StagingPrefix: publish.GetStageRoot(skewed.record.Plan, 0) + "files/",
+			},
+			FileCount: 1,
+			GetFile: func(int) *metadatapb.StagedFile {
+				return &metadatapb.StagedFile{Key: "bam.index", Id: skewed.result.Files[1].StagedId, ModifiedUnixMs: time.Now().Add(offset).UnixMilli()}
+			},
+		}
+		_, err := f.objects.Metadata.ReserveFiles(t.Context(), metadatapb.NewBucketRef(f.bucket), batch)
+		require.NoError(t, err)
+		_, err = f.objects.Metadata.LinkFiles(t.Context(), metadatapb.NewBucketRef(f.bucket), batch)
+		require.NoError(t, err)
+	}
+	putIndex(time.Minute)
+	require.NoError(t, f.stagePair("new", true).reserveFiles().linkFiles())
+	spec := f.newSpec(mapPhase("true"))
+	spec.Inputs, spec.Sidecars = []string{f.getURL("bam")}, []string{".index"}
+	_, err := f.objects.DeleteVersion(t.Context(), f.bucket, &metadatapb.DeleteObject{Key: "bam.index", VersionId: f.getObject("bam.index").VersionId})
+	require.NoError(t, err)
+	_, results := f.runToEnd(spec, api.JobFailed)
+	require.Equal(t, api.InputUnavailable, results[0].Error.Code)
+	putIndex(-time.Minute)
+	f.runToEnd(spec, api.JobSucceeded)
+}
+
+func TestIndexOfAnotherVersionFailsItsInput(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"published/a.bam": "old"})
+	index := f.newPublishingSpec(mapPhase(`cd "$MOBULA_OUTPUT_DIR"; touch a.bam.bai b.bam b.bam.bai b.bam.md5`))
+	index.Inputs = []string{f.getURL("published/a.bam")}
+	f.runToEnd(index, api.JobSucceeded)
+	spec := f.newSpec(mapPhase("true"))
+	spec.Inputs, spec.Sidecars = []string{f.getURL("published/*.bam")}, []string{".bai"}
+	sheet := f.newTableSpec("bam\n@published/a.bam\n@published/b.bam\n", mapPhase("true"))
+	sheet.Sidecars = spec.Sidecars
+	f.runToEnd(spec, api.JobSucceeded)
+	f.putObjects(map[string]string{"published/a.bam": "new", "published/b.bam": "new"})
+	for _, reader := range []api.JobSpec{spec, sheet} {
+		_, results := f.runToEnd(reader, api.JobFailed)
+		require.Equal(t, []api.TaskErrorCode{api.InputUnavailable, api.InputUnavailable}, listResultCodes(results))
+	}
+	f.putObjects(map[string]string{"published/a.bam.bai": "", "published/b.bam.bai": ""})
+	f.runToEnd(spec, api.JobSucceeded)
+	spec.Inputs, spec.Sidecars = []string{f.getURL("published/b.bam")}, []string{".md5"}
+	f.runToEnd(spec, api.JobSucceeded)
 }

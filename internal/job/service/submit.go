@@ -200,7 +200,7 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 		return err
 	}
 	plan.SnapshotId, plan.SnapshotIndexes = snapshot.ID, snapshot.Indexes
-	if index := slices.Index(snapshot.SelectorMatched, false); index >= 0 && !resolved.table.HasSheet() {
+	if index := slices.Index(snapshot.SelectorMatched[:len(resolved.selectors)], false); index >= 0 && !resolved.table.HasSheet() {
 		err = newNoMatchError(resolved.selectors[index])
 	} else if err = s.rejectOwnOutputs(ctx, resolved, snapshot); err == nil {
 		err = s.summarizeAssets(ctx, plan, resolved.assets)

@@ -1033,7 +1033,9 @@ type PinQuery struct {
 	// get_pinned only.
 	Keys []*NamedKey `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// scan_pin only: a bucket and a prefix. The answer has job_outputs for the selectors' matches under it.
-	WriterScope   *NamedKey `protobuf:"bytes,3,opt,name=writer_scope,json=writerScope,proto3" json:"writer_scope,omitempty"`
+	WriterScope *NamedKey `protobuf:"bytes,3,opt,name=writer_scope,json=writerScope,proto3" json:"writer_scope,omitempty"`
+	// scan_pin only: the bucket and prefix of a selector with lookup_only. The answer has its matches. Since format version 5.
+	LookupScope   *NamedKey `protobuf:"bytes,4,opt,name=lookup_scope,json=lookupScope,proto3" json:"lookup_scope,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1085,6 +1087,13 @@ func (x *PinQuery) GetKeys() []*NamedKey {
 func (x *PinQuery) GetWriterScope() *NamedKey {
 	if x != nil {
 		return x.WriterScope
+	}
+	return nil
+}
+
+func (x *PinQuery) GetLookupScope() *NamedKey {
+	if x != nil {
+		return x.LookupScope
 	}
 	return nil
 }
@@ -1910,12 +1919,13 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\vListUploads\x122\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1a.mobula.metadata.BucketRefR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x121\n" +
-	"\x05after\x18\x03 \x01(\v2\x1b.mobula.metadata.UploadNameR\x05after\"\x98\x01\n" +
+	"\x05after\x18\x03 \x01(\v2\x1b.mobula.metadata.UploadNameR\x05after\"\xd6\x01\n" +
 	"\bPinQuery\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12-\n" +
 	"\x04keys\x18\x02 \x03(\v2\x19.mobula.metadata.NamedKeyR\x04keys\x12<\n" +
-	"\fwriter_scope\x18\x03 \x01(\v2\x19.mobula.metadata.NamedKeyR\vwriterScope\"4\n" +
+	"\fwriter_scope\x18\x03 \x01(\v2\x19.mobula.metadata.NamedKeyR\vwriterScope\x12<\n" +
+	"\flookup_scope\x18\x04 \x01(\v2\x19.mobula.metadata.NamedKeyR\vlookupScope\"4\n" +
 	"\tJobOutput\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"i\n" +
@@ -2099,36 +2109,37 @@ var file_internal_metadata_metadatapb_query_proto_depIdxs = []int32{
 	25, // 23: mobula.metadata.ListUploads.after:type_name -> mobula.metadata.UploadName
 	23, // 24: mobula.metadata.PinQuery.keys:type_name -> mobula.metadata.NamedKey
 	23, // 25: mobula.metadata.PinQuery.writer_scope:type_name -> mobula.metadata.NamedKey
-	26, // 26: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
-	27, // 27: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
-	1,  // 28: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
-	28, // 29: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
-	29, // 30: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
-	30, // 31: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
-	26, // 32: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
-	16, // 33: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
-	27, // 34: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
-	18, // 35: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
-	31, // 36: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
-	32, // 37: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
-	12, // 38: mobula.metadata.Answer.job_outputs:type_name -> mobula.metadata.JobOutput
-	33, // 39: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
-	34, // 40: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
-	35, // 41: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
-	17, // 42: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
-	29, // 43: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
-	2,  // 44: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
-	36, // 45: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
-	37, // 46: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
-	38, // 47: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
-	39, // 48: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
-	40, // 49: mobula.metadata.Answer.reservations:type_name -> mobula.metadata.Reservation
-	41, // 50: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	23, // 26: mobula.metadata.PinQuery.lookup_scope:type_name -> mobula.metadata.NamedKey
+	26, // 27: mobula.metadata.Lookup.code:type_name -> mobula.metadata.Code
+	27, // 28: mobula.metadata.Lookup.object:type_name -> mobula.metadata.Object
+	1,  // 29: mobula.metadata.BlobRecord.kind:type_name -> mobula.metadata.OwnerKind
+	28, // 30: mobula.metadata.BlobRecord.blob:type_name -> mobula.blob.Blob
+	29, // 31: mobula.metadata.BlobRecord.copy:type_name -> mobula.blob.Copy
+	30, // 32: mobula.metadata.BucketUpload.upload:type_name -> mobula.metadata.Upload
+	26, // 33: mobula.metadata.Answer.code:type_name -> mobula.metadata.Code
+	16, // 34: mobula.metadata.Answer.lookups:type_name -> mobula.metadata.Lookup
+	27, // 35: mobula.metadata.Answer.objects:type_name -> mobula.metadata.Object
+	18, // 36: mobula.metadata.Answer.uploads:type_name -> mobula.metadata.BucketUpload
+	31, // 37: mobula.metadata.Answer.parts:type_name -> mobula.metadata.Part
+	32, // 38: mobula.metadata.Answer.pinned:type_name -> mobula.metadata.PinnedObject
+	12, // 39: mobula.metadata.Answer.job_outputs:type_name -> mobula.metadata.JobOutput
+	33, // 40: mobula.metadata.Answer.jobs:type_name -> mobula.metadata.Job
+	34, // 41: mobula.metadata.Answer.counts:type_name -> mobula.metadata.PhaseCount
+	35, // 42: mobula.metadata.Answer.results:type_name -> mobula.metadata.TaskResult
+	17, // 43: mobula.metadata.Answer.blobs:type_name -> mobula.metadata.BlobRecord
+	29, // 44: mobula.metadata.Answer.copies:type_name -> mobula.blob.Copy
+	2,  // 45: mobula.metadata.Answer.copy_statuses:type_name -> mobula.metadata.CopyStatus
+	36, // 46: mobula.metadata.Answer.writers:type_name -> mobula.metadata.Writer
+	37, // 47: mobula.metadata.Answer.pins:type_name -> mobula.metadata.Pin
+	38, // 48: mobula.metadata.Answer.buckets:type_name -> mobula.metadata.BucketState
+	39, // 49: mobula.metadata.Answer.clock_gaps:type_name -> mobula.metadata.ClockGap
+	40, // 50: mobula.metadata.Answer.reservations:type_name -> mobula.metadata.Reservation
+	41, // 51: mobula.metadata.Answer.recovery:type_name -> mobula.metadata.RecoveryState
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_query_proto_init() }

@@ -41,7 +41,7 @@ func (p *PinnedObject) StripForTask() *PinnedObject {
 	if object := p.Object; object != nil {
 		*object = Object{
 			Blob: object.Blob, Md5: object.Md5, PartCount: object.PartCount, ModifiedUnixMs: object.ModifiedUnixMs,
-			Siblings: object.Siblings,
+			Siblings: object.Siblings, FirstIndex: object.FirstIndex,
 		}
 	}
 	return p

@@ -1455,7 +1455,9 @@ type PinnedObject struct {
 	// Unset if a named key did not exist. The copies are the current ones.
 	Object *Object `protobuf:"bytes,3,opt,name=object,proto3" json:"object,omitempty"`
 	// Set by a scan: the smallest position among the selectors and named keys that select the key.
-	Position      uint32 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	Position uint32 `protobuf:"varint,4,opt,name=position,proto3" json:"position,omitempty"`
+	// Neither the deletion of a version nor a restore can have undone a later write of the key. Version 4 never sets it.
+	IsLatestWrite bool `protobuf:"varint,5,opt,name=is_latest_write,json=isLatestWrite,proto3" json:"is_latest_write,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1516,6 +1518,13 @@ func (x *PinnedObject) GetPosition() uint32 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *PinnedObject) GetIsLatestWrite() bool {
+	if x != nil {
+		return x.IsLatestWrite
+	}
+	return false
 }
 
 // Job is a compare-and-swap register in the shard of the job's ID.
@@ -2083,12 +2092,13 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\bposition\x18\x04 \x01(\rR\bposition\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x14 \x01(\tR\tversionId\x12&\n" +
-	"\x0fmay_be_unpinned\x18\x15 \x01(\bR\rmayBeUnpinned\"\x8a\x01\n" +
+	"\x0fmay_be_unpinned\x18\x15 \x01(\bR\rmayBeUnpinned\"\xb2\x01\n" +
 	"\fPinnedObject\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12/\n" +
 	"\x06object\x18\x03 \x01(\v2\x17.mobula.metadata.ObjectR\x06object\x12\x1a\n" +
-	"\bposition\x18\x04 \x01(\rR\bposition\"\xfb\x01\n" +
+	"\bposition\x18\x04 \x01(\rR\bposition\x12&\n" +
+	"\x0fis_latest_write\x18\x05 \x01(\bR\risLatestWrite\"\xfb\x01\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12\x1a\n" +

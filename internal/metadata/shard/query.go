@@ -23,6 +23,8 @@ type queryRun struct {
 	answer *metadatapb.Answer
 
 	rowCount, pageSize int
+	// hasBeenRestored is set by withPin.
+	hasBeenRestored bool
 }
 
 // RunQuery answers query from one consistent state of database.

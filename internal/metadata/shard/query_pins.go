@@ -23,6 +23,7 @@ func (q *queryRun) withPin(request *metadatapb.PinQuery, use func(*metadatapb.Pi
 		q.answer.Code = metadatapb.Code_CODE_NO_SUCH_SNAPSHOT
 		return
 	}
+	q.hasBeenRestored = getRow[metadatapb.RecoveryState](&q.rowReader, recoveryKey).GetRestoreCount() > 0
 	use(pin)
 }
 
@@ -87,6 +88,12 @@ func (q *queryRun) resolvePinned(pin *metadatapb.Pin, pinned *metadatapb.PinnedO
 		retained = getRow[metadatapb.RetainedList](&q.rowReader, rowKey)
 	}
 	pinned.Object = q.resolveVersion(pin, pinned.BucketId, pinned.Key, current, retained)
+	pinned.IsLatestWrite = q.isLatestWrite(pinned.Object)
+}
+
+// isLatestWrite is valid during withPin. A restore releases all pins, so it precedes this one.
+func (q *queryRun) isLatestWrite(version *metadatapb.Object) bool {
+	return version != nil && version.FirstIndex == 0 && !q.hasBeenRestored
 }
 
 func (q *queryRun) scanPin(pin *metadatapb.Pin) {
@@ -95,7 +102,13 @@ func (q *queryRun) scanPin(pin *metadatapb.Pin) {
 		scan.scanWriters(makeKey(tableObject, scope.Bucket.GetId(), scope.Key))
 		return
 	}
-	scan.withNamedKeys = true
+	if scope := q.query.GetScanPin().LookupScope; scope != nil {
+		scan.ranges = mergeSelectors(slices.DeleteFunc(slices.Clone(pin.Selectors), func(selector *metadatapb.Selector) bool {
+			return !selector.LookupOnly || selector.Bucket.Id != scope.Bucket.GetId() || selector.Prefix != scope.Key
+		}))
+	} else {
+		scan.withNamedKeys = true
+	}
 	scan.visitPage(nil, func(pinned *metadatapb.PinnedObject) {
 		if scan.isHidden {
 			q.answer.HiddenCount++
@@ -325,7 +338,7 @@ func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *meta
 	if s.isHidden = match.isHidden; s.isHidden {
 		return nil
 	}
-	s.entry = metadatapb.PinnedObject{BucketId: bucketID, Key: name, Object: object, Position: match.position}
+	s.entry = metadatapb.PinnedObject{BucketId: bucketID, Key: name, Object: object, Position: match.position, IsLatestWrite: s.isLatestWrite(object)}
 	return &s.entry
 }
 
