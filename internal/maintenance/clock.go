@@ -3,18 +3,27 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
-// clockTimeout bounds the wait for one replica's clock.
-const clockTimeout = 2 * time.Second
+const (
+	// clockTimeout bounds the wait for one replica's clock.
+	clockTimeout = 2 * time.Second
+	// clockFollowInterval and clockRetryInterval follow a successful and a failed reading of FollowClocks.
+	clockFollowInterval, clockRetryInterval = 2 * time.Second, 250 * time.Millisecond
+)
 
 var getClockMethod = rpc.NewMethod[rpc.Empty, maintenancepb.Clock]("maintenance.GetClock", rpc.Control)
 
@@ -24,40 +33,66 @@ func serveClock(transport *rpc.Transport, getTime func() time.Time) {
 	})
 }
 
-// clockBounds tolerate wrong clocks in up to half of the readings: some correct clock has reached notAhead, and some correct clock has not passed notBehind.
+// clockBounds tolerate wrong clocks. Some correct one has reached notAhead if most replicas are correct, and some correct one
+// has not passed notBehind if half of the readings are. A stricter notBehind would follow one fast clock while two replicas are down.
 type clockBounds struct{ notAhead, notBehind time.Time }
 
-// computeClockBounds requires two readings.
-func computeClockBounds(readings []time.Time) clockBounds {
+// computeClockBounds requires the readings of a majority of replicaCount. Those that are missing may be the correct ones.
+func computeClockBounds(readings []time.Time, replicaCount int) clockBounds {
 	slices.SortFunc(readings, time.Time.Compare)
-	return clockBounds{notAhead: readings[(len(readings)-1)/2], notBehind: readings[len(readings)/2]}
+	return clockBounds{notAhead: readings[len(readings)-1-replicaCount/2], notBehind: readings[len(readings)/2]}
 }
 
-// ReadReachedTime returns a time that the clocks of most of the shard's answering replicas have reached.
+// ReadReachedTime returns a time that the clocks of most of the shard's replicas have reached.
 func ReadReachedTime(ctx context.Context, member *cluster.Member, shardID uint32) (time.Time, error) {
 	clocks, err := readClocks(ctx, member, shardID)
 	return clocks.notAhead, err
 }
 
-// readClocks asks the shard's replicas.
+// readClocks asks the shard's replicas. Its bounds hold at its return.
 func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (clockBounds, error) {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
-	replicas := member.GetMap().GetReplicas(cluster.GetShardGroup(shardID))
-	readings := make([]time.Time, len(replicas))
+	replicas, startTime := member.GetMap().GetReplicas(cluster.GetShardGroup(shardID)), time.Now()
+	// Each replica's clock was between these at startTime.
+	var earliest, latest []time.Time
+	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	for index, replica := range replicas {
+	for _, replica := range replicas {
 		calls.Go(func() {
 			if clock, err := getClockMethod.Call(ctx, member.GetTransport(), replica, &rpc.Empty{}); err == nil {
-				readings[index] = time.UnixMilli(clock.UnixMs)
+				reading, roundTrip := time.UnixMilli(clock.UnixMs), time.Since(startTime)
+				mutex.Lock()
+				defer mutex.Unlock()
+				earliest, latest = append(earliest, reading.Add(-roundTrip)), append(latest, reading)
 			}
 		})
 	}
 	calls.Wait()
-	if readings = slices.DeleteFunc(readings, time.Time.IsZero); len(readings) < 2 {
-		return clockBounds{}, rpc.Errorf(rpc.NotReady, "%d replicas of shard %d reported their time, and expiry needs 2", len(readings), shardID)
+	if len(latest) <= len(replicas)/2 {
+		return clockBounds{}, rpc.Errorf(rpc.NotReady, "%d of the %d replicas of shard %d reported their time, expected a majority", len(latest), len(replicas), shardID)
 	}
-	return computeClockBounds(readings), nil
+	elapsed := time.Since(startTime)
+	return clockBounds{
+		notAhead: computeClockBounds(earliest, len(replicas)).notAhead.Add(elapsed), notBehind: computeClockBounds(latest, len(replicas)).notBehind.Add(elapsed),
+	}, nil
+}
+
+// FollowClocks keeps package wallclock within the clocks of the first shard's replicas, until ctx ends.
+func FollowClocks(ctx context.Context, member *cluster.Member, logger *slog.Logger) {
+	warnings := rate.Sometimes{Interval: time.Hour}
+	for member.WaitRegistered(ctx) == nil && ctx.Err() == nil {
+		clocks, err := readClocks(ctx, member, 0)
+		if err != nil {
+			wait.Pause(ctx, clockRetryInterval)
+			continue
+		}
+		wallclock.SetBounds(time.Now(), clocks.notAhead, clocks.notBehind)
+		if offset := time.Since(wallclock.Now()); offset.Abs() > time.Second {
+			warnings.Do(func() { logger.Warn("the local clock differs from those of most metadata nodes", "offset", offset) })
+		}
+		wait.Pause(ctx, clockFollowInterval)
+	}
 }
 
 // expireByClock aborts abandoned uploads. It also advances the shard's clock, so that a writer

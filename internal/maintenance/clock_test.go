@@ -11,12 +11,20 @@ func TestOneWrongClockCannotAdvanceExpiry(t *testing.T) {
 	correct := time.Unix(1_800_000_000, 0)
 	for _, offset := range []time.Duration{-400 * day, 400 * day} {
 		for readings := []time.Time{correct.Add(offset), correct}; len(readings) <= 5; readings = append(readings, correct) {
-			bounds := computeClockBounds(readings)
+			bounds := computeClockBounds(readings, len(readings))
 			require.False(t, bounds.notAhead.After(correct), "readings %v", readings)
 			require.False(t, bounds.notBehind.Before(correct), "readings %v", readings)
 			if len(readings) > 2 {
 				require.Equal(t, clockBounds{correct, correct}, bounds)
 			}
 		}
+	}
+}
+
+func TestMinorityOfWrongClocksCannotAdvanceExpiryWhileOthersAreSilent(t *testing.T) {
+	correct := time.Unix(1_800_000_000, 0)
+	for _, offset := range []time.Duration{-400 * day, 400 * day} {
+		bounds := computeClockBounds([]time.Time{correct.Add(offset), correct.Add(offset), correct}, 5)
+		require.False(t, bounds.notAhead.After(correct))
 	}
 }

@@ -3,7 +3,6 @@ package metadata
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/consensus"
@@ -11,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // shardCall is an idempotent request to a shard.
@@ -80,7 +80,7 @@ func (c *Client) prepareCommand(ctx context.Context, shardID uint32, mutations [
 
 func (c *Client) newProposal(ctx context.Context, shardID uint32, mutations [][]byte, durability consensus.Durability) *metadatapb.ProposeRequest {
 	state, work := &c.shards[shardID], credit.GetWork(ctx)
-	command := &metadatapb.Command{Version: format.GetActive(), Node: uint32(c.transport.Self().ID), UnixMs: time.Now().UnixMilli(), Mutations: mutations}
+	command := &metadatapb.Command{Version: format.GetActive(), Node: uint32(c.transport.Self().ID), UnixMs: wallclock.Now().UnixMilli(), Mutations: mutations}
 	command.Writer, command.Progress = state.writer.getProgress()
 	command.Resolutions = state.resolutions.takeAll()
 	return &metadatapb.ProposeRequest{Shard: shardID, Command: command, Majority: durability == consensus.Majority, WorkClass: uint32(work.Class), WorkCost: work.Cost}

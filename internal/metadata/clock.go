@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // clockMethod returns a replica's estimate for Query.shard in ProposeResponse.time_ms.
@@ -77,7 +78,7 @@ func newReplicaMachine(shardID uint32) *replicaMachine {
 // encodeClockCommand is consensus.GroupConfig.EncodeClockCommand.
 func (m *replicaMachine) encodeClockCommand() []byte {
 	own, now := m.clocks.own.Load(), time.Now()
-	command := &metadatapb.Command{Version: format.GetActive(), Clock: &metadatapb.ClockReading{ClockId: own.clockID, TimeMs: own.convertTime(now), UnixS: now.Unix()}}
+	command := &metadatapb.Command{Version: format.GetActive(), Clock: &metadatapb.ClockReading{ClockId: own.clockID, TimeMs: own.convertTime(now), UnixS: wallclock.Now().Unix()}}
 	encoded, _ := command.MarshalVT() // It never fails.
 	return encoded
 }

@@ -7,9 +7,11 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/version"
 )
 
@@ -53,6 +55,10 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	go n.logJoinProgress(ctx)
 	go n.watchOpenFiles(ctx)
+	// A storage node dates nothing that users see, and there are too many to ask the replicas.
+	if slices.ContainsFunc(config.Roles, func(role clusterpb.Role) bool { return role != clusterpb.Role_ROLE_STORAGE }) {
+		go maintenance.FollowClocks(ctx, n.Member, n.logger)
+	}
 	if config.hasRole(clusterpb.Role_ROLE_METADATA) && os.Getenv("GOGC") == "" {
 		go limitHeapGrowth(ctx)
 	}

@@ -3,12 +3,12 @@ package object
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // commitRecord makes the bytes durable in every data site and then runs propose, unless the write is confirmed as staged.
@@ -54,7 +54,7 @@ func (w *Writer) CanRetryCommit() bool { return w.err == nil }
 // recordProposal precedes each proposal of a record that names the copies of proposed.
 func (w *Writer) recordProposal(proposed *blobpb.Blob) {
 	if w.copies.proposed == nil {
-		w.modifiedUnixMs = time.Now().UnixMilli()
+		w.modifiedUnixMs = wallclock.Now().UnixMilli()
 	}
 	w.copies.proposed = append(w.copies.proposed, proposed.Copies...)
 }

@@ -2,12 +2,13 @@ package object
 
 import (
 	"context"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // maxComposeAttempts bounds the restarts of a copy or a completion whose sources keep changing.
@@ -29,11 +30,17 @@ type CopyRequest struct {
 }
 
 // DeriveCondition returns the condition of the commit. A copy onto its own key fails with metadata.ErrPartChanged if source has been replaced or tagged.
+// Of the versions that an ID names, a write can replace only the null version.
 func (r CopyRequest) DeriveCondition(source *metadatapb.Object) *metadatapb.Condition {
-	if r.SourceBucket.Id != r.Bucket.Id || r.SourceKey != r.Key || r.SourceVersionID != "" {
+	if r.SourceBucket.Id != r.Bucket.Id || r.SourceKey != r.Key || r.SourceVersionID != "" && r.SourceVersionID != metadatapb.NullVersionID {
+		return r.Condition
+	}
+	isNullVersion := r.SourceVersionID != "" && format.GetActive() >= format.Version5
+	if !isNullVersion && !source.IsCurrent() {
 		return r.Condition
 	}
 	condition := &metadatapb.Condition{SourceBlobId: source.Blob.GetId(), SourceAttributes: &metadatapb.Attributes{Tags: source.Attributes.GetTags()}}
+	condition.SourceIsNullVersion = isNullVersion
 	proto.Merge(condition, r.Condition)
 	return condition
 }
@@ -69,7 +76,7 @@ func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *
 	}
 	object := &metadatapb.Object{
 		Key: request.Key, Blob: stored, Md5: source.Md5, PartCount: source.PartCount, PartRuns: source.PartRuns,
-		ModifiedUnixMs: time.Now().UnixMilli(), Attributes: attributes, CopySourceVersionId: FormatReportedVersionID(request.SourceBucket, source),
+		ModifiedUnixMs: wallclock.Now().UnixMilli(), Attributes: attributes, CopySourceVersionId: FormatReportedVersionID(request.SourceBucket, source),
 	}
 	return commitComposed(ctx, &copies, stored, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
 		object.VersionId = ref.DeriveVersionID(stored.Id)

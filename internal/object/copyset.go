@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,10 +16,14 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/retry"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // placementTimeout is how long a write waits for a site to have a usable node.
 const placementTimeout = 3 * time.Second
+
+// maxAcknowledgementAge is how long a copy counts as durable while a write waits for its other copies.
+const maxAcknowledgementAge = 2 * time.Second
 
 // copySet tracks the copies of one new blob, all named by one ticket.
 type copySet struct {
@@ -35,6 +40,8 @@ type copySet struct {
 	// attempted nodes were sent bytes, durable ones have acknowledged them,
 	// and excluded ones failed or were slow.
 	attempted, durable, excluded []rpc.NodeID
+	// acknowledgedAt has the time of each durable copy that createCopies has made.
+	acknowledgedAt map[rpc.NodeID]time.Time
 	// proposed holds the copies that a record may name, from the first commit attempt on.
 	proposed []*blobpb.Copy
 	// mayBeStaged makes every later copy provisional: the abort of the staged record may be lost.
@@ -70,7 +77,7 @@ func (c *copySet) announceVersion(announce func(versionID string)) {
 // getLabel returns the same encoded blobpb.Label for all copies. Its first call must not be concurrent.
 func (c *copySet) getLabel() []byte {
 	if c.label == nil {
-		label := blobpb.Label{Version: c.ticket.ID, UnixMs: time.Now().UnixMilli(), UploadId: c.part.UploadID, PartNumber: c.part.Number}
+		label := blobpb.Label{Version: c.ticket.ID, UnixMs: wallclock.Now().UnixMilli(), UploadId: c.part.UploadID, PartNumber: c.part.Number}
 		if !cluster.IsIntermediateBucket(c.destination.Bucket.Id) {
 			label.Bucket, label.Key = c.destination.Bucket.Name, c.destination.Key
 		}
@@ -140,16 +147,22 @@ func (c *copySet) waitForNodes(ctx context.Context, size int64, chosen []rpc.Nod
 
 // createCopies runs create on all nodes at once, records the outcomes, and returns the first error.
 func (c *copySet) createCopies(nodes []rpc.NodeID, create func(rpc.NodeID) error) (err error) {
-	errs := make([]error, len(nodes))
+	errs, endTimes := make([]error, len(nodes)), make([]time.Time, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {
-		group.Go(func() { errs[index] = create(node) })
+		group.Go(func() {
+			errs[index] = create(node)
+			endTimes[index] = time.Now()
+		})
 	}
 	group.Wait()
+	if c.acknowledgedAt == nil {
+		c.acknowledgedAt = map[rpc.NodeID]time.Time{}
+	}
 	c.attempted = append(c.attempted, nodes...)
 	for index, node := range nodes {
 		if errs[index] == nil {
-			c.durable = append(c.durable, node)
+			c.durable, c.acknowledgedAt[node] = append(c.durable, node), endTimes[index]
 			continue
 		}
 		c.excluded = append(c.excluded, node)
@@ -160,6 +173,26 @@ func (c *copySet) createCopies(nodes []rpc.NodeID, create func(rpc.NodeID) error
 	return err
 }
 
+// recheckCopies takes the copies out of durable that were acknowledged long ago, and whose nodes no longer confirm them.
+// A node that has lost its disk meanwhile has found no record that names the copy, so it would not repair it.
+func (c *copySet) recheckCopies(ctx context.Context) error {
+	var early []rpc.NodeID
+	c.durable = slices.DeleteFunc(c.durable, func(node rpc.NodeID) bool {
+		acknowledgedAt, isKnown := c.acknowledgedAt[node]
+		isEarly := isKnown && time.Since(acknowledgedAt) > maxAcknowledgementAge
+		if isEarly {
+			early = append(early, node)
+		}
+		return isEarly
+	})
+	ctx, cancel := context.WithTimeout(ctx, placementTimeout)
+	defer cancel()
+	return c.createCopies(early, func(node rpc.NodeID) error {
+		results, err := c.service.Blobs.CheckCopies(ctx, node, []*blobpb.WriteID{c.ticket.ID}, false)
+		return errors.Join(append(results, err)...)
+	})
+}
+
 // replicateMissing completes the set from the durable copies, after a node failed during a transfer.
 // If those turn out to be absent or corrupt, it leaves durable empty.
 func (c *copySet) replicateMissing(ctx context.Context, size int64, checksum uint64) (*blobpb.Blob, error) {
@@ -168,6 +201,9 @@ func (c *copySet) replicateMissing(ctx context.Context, size int64, checksum uin
 	var exhaustedAt time.Time
 	var backoff retry.Backoff
 	for {
+		if err := c.recheckCopies(ctx); err != nil && len(c.durable) == 0 {
+			return nil, newStoreError(err)
+		}
 		if complete := c.getCompleteBlob(size, checksum); complete != nil {
 			return complete, nil
 		}

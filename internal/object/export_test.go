@@ -1,9 +1,11 @@
 package object
 
 import (
+	"context"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -37,4 +39,25 @@ func (s *Service) RunChain(small *blobpb.SmallCopy, waitsForNearNodes bool, node
 	}
 	<-batch.chain.ended
 	return batch.chain.isAttested
+}
+
+// StoreSlowly calls store for both nodes at once, and completes the set as a long upload does. beforeSlowCopy runs once the copy on fast is old.
+func (s *Service) StoreSlowly(
+	ctx context.Context, bucket *clusterpb.Bucket, small *blobpb.SmallCopy, fast, slow rpc.NodeID, store func(rpc.NodeID), beforeSlowCopy func(),
+) (*blobpb.Blob, error) {
+	copies := s.openCopySet(bucket, "key", Destination{})
+	small.Id = copies.ticket.ID
+	isFastCopyStored := make(chan struct{})
+	_ = copies.createCopies([]rpc.NodeID{fast, slow}, func(node rpc.NodeID) error {
+		if node == fast {
+			defer close(isFastCopyStored)
+		} else {
+			<-isFastCopyStored
+			time.Sleep(2 * maxAcknowledgementAge)
+			beforeSlowCopy()
+		}
+		store(node)
+		return nil
+	})
+	return copies.replicateMissing(ctx, int64(len(small.Data)), small.Checksum)
 }

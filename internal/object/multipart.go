@@ -6,12 +6,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // CreateUpload opens a multipart upload and chooses the nodes for its parts.
@@ -24,7 +24,7 @@ func (s *Service) CreateUpload(ctx context.Context, bucket *clusterpb.Bucket, ke
 		return nil, err
 	}
 	// The time leads the ID because S3 lists a key's uploads by age.
-	now := time.Now().UnixMilli()
+	now := wallclock.Now().UnixMilli()
 	upload := &metadatapb.Upload{Key: key, Id: fmt.Sprintf("%012x%s", now, rand.Text()), CreatedUnixMs: now, Attributes: attributes}
 	for _, node := range nodes {
 		upload.Nodes = append(upload.Nodes, uint32(node))
@@ -117,7 +117,7 @@ func (s *Service) completeParts(ctx context.Context, request CompleteRequest, pa
 	if err != nil {
 		return nil, err
 	}
-	object.Blob, object.Md5, object.ModifiedUnixMs = stored, digest.Sum(nil), time.Now().UnixMilli()
+	object.Blob, object.Md5, object.ModifiedUnixMs = stored, digest.Sum(nil), wallclock.Now().UnixMilli()
 	return commitComposed(ctx, &copies, stored, func(ctx context.Context, ref *metadatapb.BucketRef) (*metadatapb.Object, error) {
 		return s.Metadata.CompleteUpload(ctx, copies.ticket, ref, request.UploadID, parts, object, request.Condition)
 	})

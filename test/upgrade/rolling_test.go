@@ -30,7 +30,7 @@ func TestCommandLineOfThePreviousReleaseKeepsWorking(t *testing.T) {
 	runRelease("mv", "s3://runs/in/b", "s3://runs/in/c")
 	require.Equal(t, "2\n1\n", runRelease("run", "--map", "wc -l", "s3://runs/in/"))
 	require.Equal(t, "1\n2\n3\n", runRelease("run", "--asset", source, "--map", "cat", "--reduce", "sort", "s3://runs/in/"))
-	runRelease("run", "--each", "n=1,2", "--publish", "s3://runs/out/", "--map", `echo $n > "$MOBULA_OUTPUT_DIR/$n"`)
+	runRelease("run", "--each", "n=1,2", "--publish", "s3://runs/out/", "--map", `echo $n > "$MOBULA_OUTPUT_DIR/$n"`, "s3://runs/in/a")
 	runRelease("cp", "-r", "s3://runs/out/", destination)
 	content, err := os.ReadFile(filepath.Join(destination, "2"))
 	require.NoError(t, err)

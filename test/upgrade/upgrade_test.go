@@ -98,7 +98,11 @@ func testReleaseClusterOpensWhole(t *testing.T, r release) {
 			c.requireVersions()
 			c.requireGrants()
 			c.requireJobOutputs(c.runningJob)
-			c.requireRerunOutputs(retryID, c.failedJob)
+			if r.version < format.Version4 {
+				c.requireRerunOutputs(retryID, c.failedJob)
+			} else {
+				c.requireJobOutputs(retryID)
+			}
 
 			_, err = c.East.CollectGarbage(ctx)
 			require.NoError(t, err)

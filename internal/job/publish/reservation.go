@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -131,7 +132,7 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 		publication.mayHaveReservations = true
 	}
 	// All files of a task have one time, so no index is older than its data.
-	modifiedUnixMs := time.Now().UnixMilli()
+	modifiedUnixMs := wallclock.Now().UnixMilli()
 	freeCondition := &metadatapb.Condition{MustNotExist: !p.plan.Overwrites}
 	freeAttributes := &metadatapb.Attributes{Provenance: &metadatapb.Provenance{}}
 	batch, bucket := p.newFileBatchWithBlobs(files, func(file *targetFile, staged *metadatapb.StagedFile) {

@@ -8,7 +8,6 @@ package scheduler
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 var errResultsLost = errors.New("the results must be scanned again")
@@ -103,7 +103,7 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 		record.State, record.Error = jobpb.State_STATE_FAILED, abortReason
 		record.PinsExpired = r.record.PinsExpired
 	}
-	record.EndedUnixMs = time.Now().UnixMilli()
+	record.EndedUnixMs = wallclock.Now().UnixMilli()
 	if err := job.PutRecordInTerm(r.ctx, r.objects.Metadata, record, nonce); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
@@ -22,11 +23,14 @@ func (s *Scheduler) runExpiry() {
 		if retention == 0 || !s.isChosenFor("expiry") {
 			continue
 		}
-		err := s.jobs.ExpireJobs(s.ctx, start.Add(-retention))
+		now, err := maintenance.ReadReachedTime(s.ctx, s.objects.Member, 0)
+		if err == nil {
+			err = s.jobs.ExpireJobs(s.ctx, now.Add(-retention))
+		}
 		if err == nil && start.Sub(lastAssetExpiry) > assetExpiryInterval {
 			lastAssetExpiry = start
 			for _, user := range clusterMap.ListUsers() {
-				err = errors.Join(err, s.jobs.ExpireAssets(s.ctx, user, start.Add(-max(retention, api.MinAssetRetention))))
+				err = errors.Join(err, s.jobs.ExpireAssets(s.ctx, user, now.Add(-max(retention, api.MinAssetRetention))))
 			}
 		}
 		if err != nil && s.ctx.Err() == nil {

@@ -30,6 +30,7 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -161,7 +162,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 			s.advanceJobs(s.queue.listSuccessors(id)...)
 			wait.Pause(s.ctx, cleanupDelay)
 			err = job.CatchPanic(func() error {
-				return service.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), time.Now())
+				return service.CleanUp(s.ctx, s.objects.Metadata, proto.CloneOf(r.final), wallclock.Now())
 			})
 		}
 		if err != nil && s.ctx.Err() == nil && !errors.Is(context.Cause(r.ctx), errSuperseded) {
@@ -334,13 +335,13 @@ func (s *Scheduler) scanJobs() error {
 	var group errgroup.Group
 	group.SetLimit(maxCleanupCount)
 	for _, record := range cleanups {
-		group.Go(job.GuardPanic(func() error { return service.CleanUp(ctx, s.objects.Metadata, record, time.Now()) }))
+		group.Go(job.GuardPanic(func() error { return service.CleanUp(ctx, s.objects.Metadata, record, wallclock.Now()) }))
 	}
 	if time.Since(s.lastSnapshotScan) > snapshotScanInterval {
 		s.lastSnapshotScan = time.Now()
 		s.snapshotAges.beginScan()
 		group.Go(func() error {
-			return service.ReleaseAbandonedSnapshots(ctx, s.objects.Metadata, time.Now(), func(snapshotID string) bool {
+			return service.ReleaseAbandonedSnapshots(ctx, s.objects.Metadata, wallclock.Now(), func(snapshotID string) bool {
 				return !isReferenced[snapshotID] && s.snapshotAges.recordSighting(snapshotID, time.Now()) >= service.AbandonTimeout &&
 					s.isChosenFor(snapshotID)
 			})
@@ -360,7 +361,7 @@ func (s *Scheduler) scanJobs() error {
 	if time.Since(s.lastSweep) > sweepInterval {
 		s.lastSweep = time.Now()
 		group.Go(func() error {
-			return service.SweepIntermediates(ctx, s.objects.Metadata, time.Now(), s.isChosenFor)
+			return service.SweepIntermediates(ctx, s.objects.Metadata, wallclock.Now(), s.isChosenFor)
 		})
 	}
 	return group.Wait()

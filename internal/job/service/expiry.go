@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // maxConcurrentExpiryCount bounds the jobs that are being removed.
@@ -53,7 +54,7 @@ func (s *Service) expireJob(ctx context.Context, record *jobpb.Record) error {
 	} else if err != nil {
 		return err
 	}
-	return CleanUp(ctx, s.objects.Metadata, record, time.Now())
+	return CleanUp(ctx, s.objects.Metadata, record, wallclock.Now())
 }
 
 // ExpireAssets deletes the uploaded assets in the user's own bucket that are older than cutoff, and that none of the

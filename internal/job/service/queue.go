@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -27,6 +26,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -241,7 +241,7 @@ func (s *Service) endQueuedJob(ctx context.Context, record *jobpb.Record, state 
 }
 
 func markEndedInQueue(record *jobpb.Record, state jobpb.State, cause string) {
-	record.State, record.Error, record.EndedUnixMs, record.PinsExpired = state, cause, time.Now().UnixMilli(), true
+	record.State, record.Error, record.EndedUnixMs, record.PinsExpired = state, cause, wallclock.Now().UnixMilli(), true
 }
 
 // startQueuedJob fails with metadata.ErrJobRevision if the record has changed since queued was read.

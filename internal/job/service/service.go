@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
 
 	"golang.org/x/sync/singleflight"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // Service is the gateways' interface to jobs. It enforces the user's rights. Errors carry
@@ -95,7 +95,7 @@ func (s *Service) RemoveJob(ctx context.Context, user *clusterpb.User, id string
 	if err != nil {
 		return err
 	}
-	if err := CleanUp(ctx, s.objects.Metadata, record, time.Now()); err != nil {
+	if err := CleanUp(ctx, s.objects.Metadata, record, wallclock.Now()); err != nil {
 		s.logger.Warn("cleanup of a removed job is deferred", "job", id, "error", err)
 	}
 	return nil

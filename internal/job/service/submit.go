@@ -29,6 +29,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -168,7 +169,7 @@ func (s *Service) rejectPinnedJob(ctx context.Context, user *clusterpb.User, tok
 }
 
 func newRecord(plan *jobpb.Plan, requestDigest []byte, ownerName string) *jobpb.Record {
-	return &jobpb.Record{Plan: plan, RequestDigest: requestDigest, OwnerName: ownerName, SubmittedUnixMs: time.Now().UnixMilli()}
+	return &jobpb.Record{Plan: plan, RequestDigest: requestDigest, OwnerName: ownerName, SubmittedUnixMs: wallclock.Now().UnixMilli()}
 }
 
 // getSubmissionResult answers a request from the record that its token leads to.

@@ -891,6 +891,8 @@ type Condition struct {
 	SourceBlobId *blobpb.WriteID `protobuf:"bytes,70,opt,name=source_blob_id,json=sourceBlobId,proto3" json:"source_blob_id,omitempty"`
 	// If set, it fails likewise unless the version still has the tags of these attributes.
 	SourceAttributes *Attributes `protobuf:"bytes,71,opt,name=source_attributes,json=sourceAttributes,proto3" json:"source_attributes,omitempty"`
+	// The last two concern the key's null version, which may be noncurrent. Since format version 5.
+	SourceIsNullVersion bool `protobuf:"varint,72,opt,name=source_is_null_version,json=sourceIsNullVersion,proto3" json:"source_is_null_version,omitempty"`
 	// The new version takes the tags that the replaced one has at the commit.
 	KeepsTags     bool `protobuf:"varint,91,opt,name=keeps_tags,json=keepsTags,proto3" json:"keeps_tags,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -981,6 +983,13 @@ func (x *Condition) GetSourceAttributes() *Attributes {
 		return x.SourceAttributes
 	}
 	return nil
+}
+
+func (x *Condition) GetSourceIsNullVersion() bool {
+	if x != nil {
+		return x.SourceIsNullVersion
+	}
+	return false
 }
 
 func (x *Condition) GetKeepsTags() bool {
@@ -2038,7 +2047,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\ttask_hash\x18\x03 \x01(\x06R\btaskHash\"3\n" +
 	"\aPartRun\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\rR\x05count\"\xea\x02\n" +
+	"\x05count\x18\x02 \x01(\rR\x05count\"\x9f\x03\n" +
 	"\tCondition\x12$\n" +
 	"\x0emust_not_exist\x18\x01 \x01(\bR\fmustNotExist\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12#\n" +
@@ -2047,7 +2056,8 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\tjob_epoch\x18\x05 \x01(\x04R\bjobEpoch\x12%\n" +
 	"\x0epublication_id\x18Z \x01(\tR\rpublicationId\x12:\n" +
 	"\x0esource_blob_id\x18F \x01(\v2\x14.mobula.blob.WriteIDR\fsourceBlobId\x12H\n" +
-	"\x11source_attributes\x18G \x01(\v2\x1b.mobula.metadata.AttributesR\x10sourceAttributes\x12\x1d\n" +
+	"\x11source_attributes\x18G \x01(\v2\x1b.mobula.metadata.AttributesR\x10sourceAttributes\x123\n" +
+	"\x16source_is_null_version\x18H \x01(\bR\x13sourceIsNullVersion\x12\x1d\n" +
 	"\n" +
 	"keeps_tags\x18[ \x01(\bR\tkeepsTags\"\xa5\x01\n" +
 	"\x06Upload\x12\x10\n" +

@@ -46,10 +46,7 @@ func (m *Machine) checkCondition(condition *metadatapb.Condition, current *metad
 	if rejection := m.checkPublication(condition); rejection != nil {
 		return rejection
 	}
-	if id := condition.GetSourceBlobId(); id != nil && !blobpb.IsSameWrite(current.GetBlob().GetId(), id) {
-		return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
-	}
-	if source := condition.GetSourceAttributes(); source != nil && !hasTags(current, source.Tags) {
+	if !condition.GetSourceIsNullVersion() && hasSourceChanged(condition, current) {
 		return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
 	}
 	etag := condition.GetEtag()
@@ -64,6 +61,11 @@ func (m *Machine) checkCondition(condition *metadatapb.Condition, current *metad
 	return nil
 }
 
+func hasSourceChanged(condition *metadatapb.Condition, version *metadatapb.Object) bool {
+	id, attributes := condition.GetSourceBlobId(), condition.GetSourceAttributes()
+	return id != nil && !blobpb.IsSameWrite(version.GetBlob().GetId(), id) || attributes != nil && !hasTags(version, attributes.Tags)
+}
+
 func hasTags(version *metadatapb.Object, tags []*metadatapb.Pair) bool {
 	return slices.EqualFunc(version.GetAttributes().GetTags(), tags, func(a, b *metadatapb.Pair) bool { return a.Name == b.Name && a.Value == b.Value })
 }
@@ -71,6 +73,9 @@ func hasTags(version *metadatapb.Object, tags []*metadatapb.Pair) bool {
 func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.Object, condition *metadatapb.Condition) *metadatapb.Outcome {
 	key := makeKey(tableObject, reference.Id, object.Key)
 	current := getRow[metadatapb.Object](&m.rowReader, key)
+	if condition.GetSourceIsNullVersion() && hasSourceChanged(condition, m.findVersion(reference.Id, object.Key, metadatapb.NullVersionID)) {
+		return newOutcome(metadatapb.Code_CODE_PART_CHANGED)
+	}
 	if rejection := m.checkCondition(condition, current); rejection != nil {
 		return rejection
 	}

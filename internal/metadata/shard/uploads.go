@@ -122,7 +122,7 @@ func (m *Machine) completeUpload(bucket *metadatapb.BucketRef, request *metadata
 	}
 	m.removeUpload(bucketID, object.Key, request.UploadId)
 	m.putRow(completionKey, object)
-	completedMs := max(m.unixMs, 0)
+	completedMs := max(m.unixMs, m.getLeaderUnixMs(), 0)
 	m.putValue(makeKey(tableCompletionExpiry, uint64(completedMs), string(completionKey)), nil)
 	m.oldestCompletionMs = min(m.oldestCompletionMs, completedMs)
 	return &metadatapb.Outcome{Object: object}
@@ -140,9 +140,17 @@ func (m *Machine) scanCompletions(fromMs int64, visit func(key []byte) bool) {
 
 func (m *Machine) loadOldestCompletion() { m.scanCompletions(0, func([]byte) bool { return false }) }
 
-// expireCompletions deletes completion records. They own no blob, so a wrong clock loses no data.
+// getLeaderUnixMs returns the leader's wall clock. Before format version 5, and before the first reading, it returns the proposer's.
+func (m *Machine) getLeaderUnixMs() int64 {
+	if m.header.LeaderUnixS == 0 || !m.HasVersion(format.Version5) {
+		return m.unixMs
+	}
+	return m.header.LeaderUnixS * 1000
+}
+
+// expireCompletions deletes the completion records that are old by the clocks of both the proposer and the leader.
 func (m *Machine) expireCompletions() {
-	cutoffMs := m.unixMs - CompletionLifetime.Milliseconds()
+	cutoffMs := min(m.unixMs, m.getLeaderUnixMs()) - CompletionLifetime.Milliseconds()
 	if m.oldestCompletionMs >= cutoffMs {
 		return
 	}

@@ -1,0 +1,41 @@
+package wallclock_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/node"
+	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/object"
+)
+
+// This test has a process of its own, because it changes the time of all nodes in it.
+func TestGatewayWithASlowClockDatesVersionsByTheReplicas(t *testing.T) {
+	const offset = time.Hour
+	gateway := nodetest.New(t, nodetest.Options{ShardCount: 1, Configure: func(config *node.Config) {
+		config.Maintenance.GetTime = func() time.Time { return time.Now().Add(offset) }
+	}}).GetGateway(clustertest.East)
+	ctx, cancel := context.WithCancel(t.Context())
+	done := make(chan struct{})
+	defer func() { cancel(); <-done }()
+	go func() {
+		defer close(done)
+		maintenance.FollowClocks(ctx, gateway.Member, clustertest.NewLogger("gateway"))
+	}()
+	bucket, err := gateway.Objects.CreateBucket(ctx, "bucket", cluster.AdministratorID)
+	require.NoError(t, err)
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		writer := gateway.Objects.NewWriter(ctx, bucket, "key", object.WriteOptions{})
+		defer writer.Close()
+		version, err := writer.CommitObject(nil, nil)
+		require.NoError(t, err)
+		require.WithinDuration(t, time.Now().Add(offset), time.UnixMilli(version.ModifiedUnixMs), time.Minute)
+	}, clustertest.Timeout, 50*time.Millisecond)
+}
