@@ -17,8 +17,8 @@ type features struct {
 	importsFunctions bool
 	// inheritsErrexit is set if set -e may hold inside $(...).
 	inheritsErrexit bool
-	// inheritsErrorTrap is set after set -E.
-	inheritsErrorTrap bool
+	// These are set after set -E, after set -T and after set -e.
+	inheritsErrorTrap, inheritsReturnTrap, setsErrexit bool
 	// trapsErrors is set if the command sets an ERR trap.
 	trapsErrors bool
 	// setsKeyword is set after set -k, which breaks each local of the prelude.
@@ -74,6 +74,8 @@ func (f *features) addCall(words []string) {
 		f.traces = f.traces || findOptionSign(words, "x", "xtrace") == '-'
 		f.disablesErrexit = f.disablesErrexit || findOptionSign(words, "e", "errexit") == '+'
 		f.inheritsErrorTrap = f.inheritsErrorTrap || findOptionSign(words, "E", "errtrace") == '-'
+		f.inheritsReturnTrap = f.inheritsReturnTrap || findOptionSign(words, "T", "functrace") == '-' || slices.Contains(words, "extdebug")
+		f.setsErrexit = f.setsErrexit || findOptionSign(words, "e", "errexit") == '-'
 		f.setsKeyword = f.setsKeyword || findOptionSign(words, "k", "keyword") == '-'
 		f.setsLastpipe = f.setsLastpipe || slices.Contains(words, "lastpipe")
 		f.inheritsErrexit = f.inheritsErrexit || slices.Contains(words, "inherit_errexit") || slices.Contains(words, "posix")

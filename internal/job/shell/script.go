@@ -89,6 +89,8 @@ type scriptBuilder struct {
 
 	features
 	hasHereDocument bool
+	// repeatsErrorTrap is set if an ERR trap may run more often than in plain bash, and addsSubshellLevel if BASH_SUBSHELL may be higher.
+	repeatsErrorTrap, addsSubshellLevel bool
 }
 
 type insertion struct {
@@ -96,8 +98,10 @@ type insertion struct {
 	text   string
 }
 
-// buildCommand returns the form that bash runs, or nil if its script would exceed maxScriptBytes.
-func buildCommand(parsed parsedCommand, environment []string) *Command {
+var errTooManyStatements = fmt.Errorf("command has too many statements: with their checks it exceeds %d bytes; pass a script as an asset", maxScriptBytes)
+
+// buildCommand returns the form that bash runs.
+func buildCommand(parsed parsedCommand, environment []string) (*Command, error) {
 	importsFunctions := slices.ContainsFunc(environment, func(assignment string) bool {
 		return strings.HasPrefix(assignment, "BASH_ENV=") || strings.HasPrefix(assignment, "BASH_FUNC_")
 	})
@@ -109,8 +113,10 @@ func buildCommand(parsed parsedCommand, environment []string) *Command {
 	b.addGroups(func() { b.addList(b.file.Stmts, position{tested: untested, isFinal: true}) })
 	b.insert(uint(len(source)), "; "+b.formatUnlessZero("$?", "_mb_leave"+keepStatus))
 
-	if b.isTooLarge() {
-		return nil
+	if err := b.findRefusal(); err != nil {
+		return nil, err
+	} else if b.isTooLarge() {
+		return nil, errTooManyStatements
 	}
 	slices.SortStableFunc(b.insertions, func(first, second insertion) int { return cmp.Compare(first.offset, second.offset) })
 	var script strings.Builder
@@ -125,9 +131,9 @@ func buildCommand(parsed parsedCommand, environment []string) *Command {
 		text += "alias _mb_run='_mb_run '; " // Bash then expands an alias in the next word too.
 	}
 	if text += script.String(); len(text) > maxScriptBytes {
-		return nil
+		return nil, errTooManyStatements
 	}
-	return &Command{bashArguments: buildBashArguments(text), preludeSize: len(text) - script.Len(), sites: b.sites}
+	return &Command{bashArguments: buildBashArguments(text), preludeSize: len(text) - script.Len(), sites: b.sites}, nil
 }
 
 // addGroups puts the command's statements into groups. After an expansion error such as $((1/0)), bash goes on with the next line, but in
@@ -295,6 +301,9 @@ func (b *scriptBuilder) addStatement(statement *syntax.Stmt, at position) {
 	}
 	start, end := statement.Pos().Offset(), getEndOffset(statement)
 	stages, _ := FlattenPipeline(statement)
+	_, isSubshell := statement.Cmd.(*syntax.Subshell)
+	b.addsSubshellLevel = b.addsSubshellLevel || isSubshell || len(stages) > 1
+	b.inspectForkedStages(stages...)
 	switch {
 	case !b.killsJobs:
 		b.addStageSubshell(start, end, stages, untested, func(inner position) { b.addForeground(statement, inner) })
@@ -318,11 +327,13 @@ func redirectsStdin(statement *syntax.Stmt) bool {
 func (b *scriptBuilder) addForeground(statement *syntax.Stmt, at position) {
 	stages, _ := FlattenPipeline(statement)
 	if statement.Negated || stages[0].Negated {
-		at = at.withTested(alwaysTested)
 		if b.needsErrorTrapGuard(stages...) {
 			b.insert(statement.Pos().Offset(), "{ ")
 			defer b.insert(getEndOffset(statement), keepStatus+"; }")
+		} else if at.tested != alwaysTested {
+			b.repeatsErrorTrap = true
 		}
+		at = at.withTested(alwaysTested)
 		// Bash ignores the ! of a background pipeline, but not within the subshell that now surrounds it.
 		if statement.Background {
 			b.insert(statement.Pos().Offset(), "! ")
@@ -360,6 +371,11 @@ func (b *scriptBuilder) needsErrorTrapGuard(stages ...*syntax.Stmt) bool {
 		plan := b.planStage(stage)
 		return plan.runsShellCode || plan.mayBeImported || b.hasErrexitInSubstitution(stage)
 	})
+}
+
+// inspectForkedStages takes stages that are piped or in the background. Under set -e, a subshell ends at its first ERR trap.
+func (b *scriptBuilder) inspectForkedStages(stages ...*syntax.Stmt) {
+	b.repeatsErrorTrap = b.repeatsErrorTrap || b.inheritsErrorTrap && !b.setsErrexit && !b.needsErrorTrapGuard(stages...)
 }
 
 // addSubshell wraps the text that a subshell runs.

@@ -73,12 +73,9 @@ func ParseWithEnvironment(command string, environment []string) (*Command, error
 	if len(parsed.file.Stmts) == 0 {
 		return nil, errors.New("command is empty")
 	}
-	if findFeatures(parsed, false).setsKeyword {
-		return nil, errors.New("command uses set -k, which only a script may use: write each assignment before its program")
-	}
-	result := buildCommand(parsed, environment)
-	if result == nil {
-		return nil, fmt.Errorf("command has too many statements: with their checks it exceeds %d bytes; pass a script as an asset", maxScriptBytes)
+	result, err := buildCommand(parsed, environment)
+	if err != nil {
+		return nil, err
 	}
 	if parsed.source == command {
 		result.script = newScript(parsed)

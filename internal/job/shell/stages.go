@@ -201,6 +201,9 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 				inner.tested, inner.isPiped = tested, index > 0
 				b.addCommand(stage, inner)
 			}
+			if plans[index].runsShellCode || isProgram {
+				b.inspectForkedStages(stage)
+			}
 			switch subshell, _ := stage.Cmd.(*syntax.Subshell); {
 			case !plans[index].runsShellCode && !isProgram:
 				b.addSubstitutions(stage, at)

@@ -85,7 +85,9 @@ func TestGeneratedCommandsKeepTheShellState(t *testing.T) {
 	runEach(t, listSeeds(), func(t *testing.T, seed uint64) {
 		g := &commandGenerator{Rand: rand.New(rand.NewPCG(seed, 2))}
 		text := setup + g.expandRules("«header»«list»; «probe»; "+stateGrammar["probe"][0], 7)
-		if actual, failure := runChecked(t, text, smallInput); failure == nil {
+		if err := Validate(text); err != nil {
+			require.Regexp(t, "ERR trap|BASH_SUBSHELL", err.Error(), text)
+		} else if actual, failure := runChecked(t, text, smallInput); failure == nil {
 			successCount.Add(1)
 			require.Equal(t, runBash(t, []string{"bash", "-c", text}, smallInput).stdout, actual.stdout, "seed %d: %q", seed, text[len(setup):])
 		}

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // ruleCase is a command and a part of its failure on a truncated input. Without one, it must behave as in bash.
@@ -401,17 +403,35 @@ func TestKeywordOptionIsRefused(t *testing.T) {
 	require.NoError(t, Validate(`set +k; set -- -k 1; sort "$@"; bash -c 'set -k'`))
 }
 
-func TestDebuggingTrapsSeeTheInsertedChecks(t *testing.T) {
-	t.Parallel()
-	for _, text := range []string{
-		"set -E; trap 'echo error' ERR; f() { grep X /dev/null; }; f | cat",
-		"set -T; trap 'echo returned' RETURN; grep X /dev/null",
-		"(echo $BASH_SUBSHELL) & wait",
+func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
+	const function = "f() { grep X /dev/null; }; "
+	for text, expected := range map[string]string{
+		"trap 'echo $BASH_COMMAND' DEBUG; true":             "DEBUG trap",
+		`builtin trap -- "((count += $step))" EXIT debug`:   "DEBUG trap",
+		"set -T; trap 'echo returned' RETURN; grep X $F":    "RETURN trap",
+		function + "trap 'echo error' ERR; ! f":             "ERR trap",
+		function + "set -E; trap 'echo error' ERR; f | cat": "ERR trap",
+		function + "set -E; trap 'rm -f x' ERR; f & wait":   "ERR trap",
+		"(echo $BASH_SUBSHELL) & wait":                      "BASH_SUBSHELL",
 	} {
+		require.ErrorContains(t, Validate(text), expected, text)
+	}
+	runRuleCases(t, []ruleCase{
+		{`trap 'echo "$BASH_COMMAND" >&2' DEBUG; echo a; trap - DEBUG; trap DEBUG; trap -p DEBUG`, ""},
+		{"g() { trap 'echo returned' RETURN; grep X /dev/null; }; g; echo $BASH_SUBSHELL", ""},
+		{function + "trap 'echo error' ERR; if ! f; then echo a; fi; f | cat; f & wait", ""},
+		{function + `set -E; trap "echo error in $0 >/dev/stderr" ERR; f | cat; ! f`, ""},
+		{"f() { echo a; }; set -Eeuo pipefail; trap 'rm -f x' ERR; f | cat; f & wait", ""},
+		{"f() { echo a; }; set -E; trap 'rm -f x; exit 1' ERR; f | cat; ! f", ""},
+	})
+}
+
+func TestKnownBugIntrospectionSeesTheChecks(t *testing.T) {
+	t.Parallel()
+	for _, text := range []string{"f() { cat /dev/null; }; declare -f f", "echo $(true; echo $LINENO)"} {
 		expected := runBash(t, []string{"bash", "-c", text}, smallInput)
 		actual, failure := runChecked(t, text, smallInput)
-		require.Nil(t, failure, text)
-		require.NotEqual(t, expected.stdout, actual.stdout, text)
+		testenv.ExpectBugIf(t, "N186", failure == nil && actual.stdout != expected.stdout, "%s printed %q, and %q in plain bash", text, actual.stdout, expected.stdout)
 	}
 }
 
@@ -439,11 +459,10 @@ func TestBinaryPassesWithSIGPIPEFromAFIFO(t *testing.T) {
 	})
 }
 
-func TestScriptFailsWithSIGPIPEFromAFIFO(t *testing.T) {
+func TestKnownBugScriptFailsWithSIGPIPEFromAFIFO(t *testing.T) {
 	t.Parallel()
 	_, failure := runChecked(t, "mkfifo p; head -1 p & sh -c 'yes >p'; wait", smallInput)
-	require.NotNil(t, failure)
-	require.EqualValues(t, SIGPIPEStatus, failure.Status)
+	testenv.ExpectBugIf(t, "N172", failure != nil && failure.Status == SIGPIPEStatus, "a complete script failed: %v", failure)
 }
 
 func TestNegatedJobHasTheStatusOfBash(t *testing.T) {
