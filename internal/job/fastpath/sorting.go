@@ -49,6 +49,7 @@ func (g *Engine) interceptSort(task *sandbox.Execution, process *trace.Suspensio
 		return false
 	}
 	g.sortingCount++
+	task.RecordStreamBuffers()
 	task.StartStream(s, output, process)
 	return true
 }

@@ -82,6 +82,8 @@ type Execution struct {
 	outputFiles []*sandboxpb.File
 	// hasOpenPipes is set once the task has needed stdoutPipe and stderrPipe.
 	hasOpenPipes bool
+	// hasStreamBuffers is set once a stream has stood in for a program that would have needed less memory.
+	hasStreamBuffers bool
 	// needsRerun voids a provisional execution. The rerun takes no fast path.
 	needsRerun, isRerun bool
 	// err is an error that a method could not return.
@@ -199,6 +201,9 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 			e.limitFailure = newMemoryFailure(e.setup.MemoryLimitBytes)
 		}
 		e.programCPUTime = getCPUTime(unix.RUSAGE_CHILDREN) + e.getResidentCPUTime()
+	}
+	if e.hasStreamBuffers && e.limitFailure.GetCode() == string(api.MemoryLimitExceeded) {
+		e.limitFailure, e.needsRerun, e.request.DeclinesStreams = nil, true, true
 	}
 	if e.limitFailure != nil {
 		failure, e.needsRerun = e.limitFailure, false

@@ -82,6 +82,9 @@ func (e *Execution) StartStream(producer Producer, output int, process *trace.Su
 	e.streams = append(e.streams, &stream{producer: producer, process: process, output: output, delay: minStreamDelay})
 }
 
+// RecordStreamBuffers says that a stream needs more memory than its program. A task that exceeds its limit then runs again without streams.
+func (e *Execution) RecordStreamBuffers() { e.hasStreamBuffers = true }
+
 // DeclineStreams voids the execution. The task runs again, and AllowsStreams is then false.
 func (e *Execution) DeclineStreams() {
 	e.request.DeclinesStreams = true

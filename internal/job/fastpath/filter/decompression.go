@@ -40,6 +40,11 @@ func ParseDecompression(name string, arguments []string) *Decompression {
 		return nil
 	}
 	options, operands := programs[name].parseOptions(arguments)
+	// Before htslib 1.19, bgzip ignores all operands but the first, and takes - for a file's name. So does pigz after --.
+	hasDash := slices.Contains(operands, "-")
+	if name == "bgzip" && (len(operands) > 1 || hasDash) || name == "pigz" && hasDash && slices.Contains(arguments, "--") {
+		return nil
+	}
 	if len(operands) == 0 {
 		operands = []string{"-"}
 	}

@@ -120,6 +120,41 @@ func TestFiltersEqualThePrograms(t *testing.T) {
 	}
 }
 
+func TestDecompressionsEqualThePrograms(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("bgzip"); err != nil {
+		testenv.SkipUnlessRequired(t, "bgzip is not installed")
+	}
+	directory := t.TempDir()
+	runScript := func(script string) (string, error) {
+		command := exec.Command("sh", "-c", "PATH=/usr/bin:/bin; "+script)
+		command.Dir = directory
+		output, err := command.CombinedOutput()
+		return string(output), err
+	}
+	// Each file's content is its operand.
+	_, err := runScript("printf %s - | bgzip >stdin; for name in a.gz b.gz c.bgz; do printf $name | bgzip >$name; done")
+	require.NoError(t, err)
+	for _, name := range []string{"gzip", "pigz", "bgzip"} {
+		for _, options := range []string{"-d", "-dc", "-c -d --", "--decompress --stdout", "-t", "-dcq", "-dcf", "-dc -@2", "-dc -p 2"} {
+			for _, operands := range []string{"", "-", "a.gz", "c.bgz", "a.gz b.gz", "a.gz a.gz", "- a.gz", "a.gz -"} {
+				call := ParseDecompression(name, strings.Fields(options+" "+operands))
+				if call == nil {
+					continue
+				}
+				expected := strings.Join(call.Operands, "")
+				if call.DiscardsOutput {
+					expected = ""
+				}
+				script := strings.Join([]string{name, options, operands, "<stdin"}, " ")
+				output, err := runScript(script)
+				require.NoError(t, err, script)
+				require.Equal(t, expected, output, script)
+			}
+		}
+	}
+}
+
 // requireSameStream gives stream, which may be nil, the input of expected in parts of any size.
 func requireSameStream(t *testing.T, random *rand.Rand, stream *Stream, expected Call) {
 	if stream == nil {
