@@ -94,6 +94,10 @@ func (e *execution) stageFiles(result *jobpb.Result) error {
 			return nil
 		}
 	}
+	if failure, err := e.findDamagedFile(); failure != nil || err != nil {
+		e.observed.RefusedFiles = failure
+		return err
+	}
 	t.markFinished()
 	if err := e.recordFileChecksums(); err != nil {
 		return err

@@ -71,9 +71,17 @@ func (p *cramParser) parseContainer(isFileHeader bool) (isEOF bool) {
 	var slack int64
 	if isFileHeader {
 		slack = cramHeaderSlack
+	} else if p.hasCRCs {
+		slack = crc32.Size * blockCount // When samtools reheader converts version 2.1, it keeps each container's size.
 	}
 	// Padding may follow the blocks of the file's header. Elsewhere, some writers miscount the blocks.
-	for ; p.getOffset() < end && p.err == nil && (blockCount > 0 || !isFileHeader); blockCount-- {
+	hasNextBlock := func() bool {
+		if isFileHeader {
+			return p.getOffset() < end && blockCount > 0
+		}
+		return p.getOffset() < end || p.getOffset() > end && blockCount > 0
+	}
+	for ; p.err == nil && hasNextBlock(); blockCount-- {
 		p.parseBlock(end + slack)
 	}
 	p.skipBytes(end - p.getOffset())

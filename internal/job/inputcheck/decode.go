@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"compress/bzip2"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -209,18 +210,32 @@ func (d *decoder) skipPadding() error {
 	return d.ctx.Err()
 }
 
-// recentBytesReader lets the bzip2 decoder, which takes single bytes, be asked for the last two.
+// recentBytesReader keeps the last bytes that the bzip2 decoder, which takes single ones, has read.
 type recentBytesReader struct {
 	*bufio.Reader
-	recentBytes uint16
+	// recentBytes has the last eight, and earlierBytes the eight before them.
+	earlierBytes, recentBytes uint64
 }
 
 func (r *recentBytesReader) ReadByte() (byte, error) {
 	value, err := r.Reader.ReadByte()
 	if err == nil {
-		r.recentBytes = r.recentBytes<<8 | uint16(value)
+		r.earlierBytes, r.recentBytes = r.earlierBytes<<8|r.recentBytes>>56, r.recentBytes<<8|uint64(value)
 	}
 	return value, err
+}
+
+// endsWithOneZero reports whether the last bytes are the end magic of a stream, its checksum, up to seven bits of padding
+// and a zero. The decoder has then verified that checksum, and has taken the zero for the start of another stream.
+func (r *recentBytesReader) endsWithOneZero() bool {
+	const checksumBits, magicBits = 32, 48
+	endMagic := binary.BigEndian.Uint64([]byte("\x00\x00" + bzip2EndMagic))
+	for shift := 8 + checksumBits; shift < 16+checksumBits && byte(r.recentBytes) == 0; shift++ {
+		if (r.earlierBytes<<(64-shift)|r.recentBytes>>shift)&(1<<magicBits-1) == endMagic {
+			return true
+		}
+	}
+	return false
 }
 
 // bzip2BlockTracker sets bzip2BlockStart. One Read consumes a whole block, in whose tables libbz2 may stop much sooner.
@@ -237,10 +252,13 @@ func (r bzip2BlockTracker) Read(buffer []byte) (int, error) {
 func (d *decoder) decodeBzip2() error {
 	source := &recentBytesReader{Reader: d.source}
 	_, err := d.copyContent(io.Discard, bzip2BlockTracker{d, bzip2.NewReader(source)})
+	if errors.Is(err, io.ErrUnexpectedEOF) && source.endsWithOneZero() {
+		return nil
+	}
 	if !errors.Is(err, bzip2.StructuralError("bad magic value in continuation file")) {
 		return err
 	}
-	if source.recentBytes != 0 {
+	if uint16(source.recentBytes) != 0 {
 		return errGarbage
 	}
 	return d.skipPadding()

@@ -133,6 +133,8 @@ func TestUnusualIntactFilesPass(t *testing.T) {
 	requirePrograms(t, "gzip", "pigz", "bgzip", "samtools", "bzip2", "xz", "zstd")
 	for _, writer := range []string{
 		"gzip; head -c 1000 /dev/zero", "gzip; head -c 1 /dev/zero", "bgzip; head -c 512 /dev/zero", "bzip2; head -c 100 /dev/zero",
+		"bzip2; head -c 1 /dev/zero", "bzip2; head -c 2 /dev/zero", "bzip2 </dev/null; head -c 1 /dev/zero", "head -n 7 | bzip2; head -c 1 /dev/zero",
+		cramWriter + "2.1 -o a; samtools view -H a >header; samtools reheader header a",
 		"pigz --comment $(printf %02000d 1)", "bgzip -l0 | bgzip -l0", "bgzip; echo a | gzip; echo b | bgzip", "gzip </dev/null", "bgzip </dev/null",
 		"xz --x86 --lzma2", "xz --delta --lzma2", "xz --arm64 --lzma2", "xz -9", "xz -C none", "xz </dev/null", "bzip2 </dev/null",
 		"zstd --long=30", "zstd --no-check", "zstd </dev/null", `zstd; printf '\x5e\x2a\x4d\x18\x02\x00\x00\x00ab'`,

@@ -3,6 +3,7 @@ package inputcheck
 import (
 	"bytes"
 	"context"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -163,6 +164,10 @@ func TestStreamChecksEachPart(t *testing.T) {
 	}{
 		{parts: [][]byte{text, gzip, text, xz, {0, 1}, bgzf, gzip}},
 		{parts: [][]byte{gzip[:1000], gzip[1000:]}},
+		{parts: [][]byte{gzip[:1000], gzip[1000:2000], gzip[2000 : len(gzip)-4], gzip[len(gzip)-4:], xz[:600], xz[600:]}},
+		{parts: [][]byte{gzip[:1000], gzip[1000:2000]}, expectedName: "a"},
+		{parts: [][]byte{gzip[:1000], gzip[2000:]}, expectedName: "a"},
+		{parts: [][]byte{gzip, bgzf[:len(bgzf)-28], {0, 1}}, expectedName: "b"},
 		{parts: [][]byte{gzip, gzip[:1000]}, unreadSize: 1},
 		{parts: [][]byte{gzip, gzip[:1000]}, expectedName: "b"},
 		{parts: [][]byte{text, gzip[:5], text}, expectedName: "b"},
@@ -171,7 +176,10 @@ func TestStreamChecksEachPart(t *testing.T) {
 	} {
 		stream, size := NewStream(context.Background()), int64(0)
 		for index, part := range test.parts {
-			stream.StartPart(string(rune('a'+index)), int64(len(part)))
+			stream.StartJoinablePart(string(rune('a'+index)), int64(len(part)), func(_ context.Context, output io.Writer) error {
+				_, err := output.Write(part)
+				return err
+			})
 			for chunk := range slices.Chunk(part, 300) {
 				_, _ = stream.Write(chunk)
 			}

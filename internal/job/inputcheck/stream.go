@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
+	"slices"
 	"sync"
 	"unicode/utf8"
 )
@@ -40,9 +42,18 @@ type streamPart struct {
 	name any
 	Range
 	damage *Damage
-	// mayContinue is set if the next part is binary and has no magic number, as are the pieces of one file that split
-	// has cut.
-	mayContinue bool
+	// copyContent, unless nil, writes the part's bytes again.
+	copyContent func(context.Context, io.Writer) error
+	// continuations follow the part without a gap, are binary and have no magic number, as the pieces of a file that split has cut.
+	continuations []streamPart
+}
+
+// getJoinedEnd returns the end of the part's last continuation, or its own.
+func (p streamPart) getJoinedEnd() int64 {
+	if len(p.continuations) == 0 {
+		return p.End
+	}
+	return p.continuations[len(p.continuations)-1].End
 }
 
 // NewStream returns a stream that the caller closes.
@@ -54,8 +65,12 @@ func NewStream(ctx context.Context) *Stream {
 
 // StartPart precedes the size bytes of a file. Any further bytes before the next part are not checked.
 // name is formatted only if the part is damaged.
-func (s *Stream) StartPart(name any, size int64) {
-	s.current, s.header = streamPart{name: name, Range: Range{s.offset, s.offset + size}}, s.header[:0]
+func (s *Stream) StartPart(name any, size int64) { s.StartJoinablePart(name, size, nil) }
+
+// StartJoinablePart is StartPart for a file that may be a piece of a larger one. If it is truncated, FindDamage checks it
+// together with its continuations, whose bytes copyContent writes again.
+func (s *Stream) StartJoinablePart(name any, size int64, copyContent func(context.Context, io.Writer) error) {
+	s.current, s.header = streamPart{name: name, Range: Range{s.offset, s.offset + size}, copyContent: copyContent}, s.header[:0]
 }
 
 func (s *Stream) Write(data []byte) (int, error) {
@@ -75,8 +90,11 @@ func (s *Stream) Write(data []byte) (int, error) {
 func (s *Stream) classifyPart() {
 	isCompressed := DetectFormat(s.header) != ""
 	s.mutex.Lock()
-	if last := len(s.parts) - 1; last >= 0 && s.parts[last].End == s.current.Start {
-		s.parts[last].mayContinue = !isCompressed && isBinary(s.header)
+	if last := len(s.parts) - 1; last >= 0 && s.parts[last].getJoinedEnd() == s.current.Start && !isCompressed {
+		// A short last piece may look like text.
+		if s.current.copyContent != nil && (isBinary(s.header) || len(s.header) < HeaderSize) {
+			s.parts[last].continuations = append(s.parts[last].continuations, s.current)
+		}
 	}
 	if isCompressed = isCompressed && !s.isClosed; isCompressed {
 		if s.parts = append(s.parts, s.current); len(s.parts) == 1 {
@@ -128,16 +146,37 @@ func (s *Stream) FindDamage(ctx context.Context, readSize int64) (_ *Damage, nam
 	defer context.AfterFunc(ctx, s.cancel)()
 	s.finish()
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, part := range s.parts {
-		if part.damage == nil || part.damage.IsTruncation && part.mayContinue {
+	parts, streamErr := slices.Clone(s.parts), s.err
+	s.mutex.Unlock()
+	for _, part := range parts {
+		if part.damage == nil || part.Start+part.damage.Offset > readSize {
 			continue
 		}
-		if part.Start+part.damage.Offset <= readSize {
-			return part.damage, fmt.Sprint(part.name), nil
+		if part.damage.IsTruncation && len(part.continuations) > 0 {
+			if isDamaged, err := part.hasJoinedDamage(ctx, readSize); err != nil {
+				return nil, "", err
+			} else if !isDamaged {
+				continue
+			}
+		}
+		return part.damage, fmt.Sprint(part.name), nil
+	}
+	return nil, "", streamErr
+}
+
+// hasJoinedDamage reports whether the part and its continuations are no intact file. readSize is that of FindDamage.
+func (p streamPart) hasJoinedDamage(ctx context.Context, readSize int64) (bool, error) {
+	joined := NewStream(ctx)
+	defer joined.Close()
+	joined.StartPart(p.name, p.getJoinedEnd()-p.Start)
+	for _, piece := range append([]streamPart{p}, p.continuations...) {
+		if err := piece.copyContent(ctx, joined); err != nil {
+			return false, fmt.Errorf("read %v again for its check: %w", piece.name, err)
 		}
 	}
-	return nil, "", s.err
+	// If the task has stopped early, further pieces may be missing.
+	damage, _, err := joined.FindDamage(ctx, math.MaxInt64)
+	return damage != nil && (!damage.IsTruncation || p.getJoinedEnd() <= readSize), err
 }
 
 func (s *Stream) finish() {

@@ -303,7 +303,7 @@ func findUntestedDamage(
 	case len(reads.Untested) == 0, file == nil && len(reads.Tested) > 0:
 		return nil, nil
 	case file == nil:
-		return &inputcheck.Damage{Format: "empty", Reason: "the file has no header"}, nil
+		return emptyFileDamage, nil
 	}
 	damage, evidence, err := file.FindDamage(ctx, decodeAllRanges(reads))
 	hasMetDamage := func(bounds []int64) bool {

@@ -88,6 +88,25 @@ func TestDamageFailsAReducer(t *testing.T) {
 	spec := f.newSpec(reducePhase("zcat | wc -c", 1))
 	spec.Inputs = []string{f.getURL("pieces/")}
 	require.Equal(t, fmt.Sprintln(len("first\n")+2<<20), f.runJob(spec))
+
+	f.putObjects(map[string]string{"pieces/1": large[1<<20+100:]})
+	spec.Phases = []api.Phase{reducePhase("cksum", 1)}
+	f.requireDamage(spec, "pieces/0")
+}
+
+func TestTaskThatLeavesADamagedNamedFileFails(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": generateGzip(2 << 20)})
+	f.runJob(f.newSpec(mapPhase("cd $MOBULA_OUTPUT_DIR; cat >a.gz; split -b 1M a.gz a.gz.; echo text >b.gz; touch empty")))
+	for _, writer := range []string{"head -c -1", "head -c 1000", "true", "{ cat; echo text; }"} {
+		spec := f.newSpec(mapPhase(writer + " >$MOBULA_OUTPUT_DIR/a.gz"))
+		_, results := f.waitForEnd(f.submitJob(spec), api.JobFailed)
+		require.Equal(t, api.InvalidOutput, results[0].Error.Code, writer)
+		require.Contains(t, results[0].Error.Message, `"a.gz" is truncated or corrupt`, writer)
+		spec.AllowDamagedInputs = true
+		f.runJob(spec)
+	}
 }
 
 // The first job of each input usually gets a pipe, because the store has not consolidated the uneven parts yet.

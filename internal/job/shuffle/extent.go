@@ -236,7 +236,9 @@ func (b *extentBatch) writeTo(ctx context.Context, objects *object.Service, outp
 		}
 		destination := output
 		if extent.check != nil {
-			extent.check.StartPart(extent.Source, extent.Length)
+			extent.check.StartJoinablePart(extent.Source, extent.Length, func(ctx context.Context, output io.Writer) error {
+				return CopyExtent(ctx, objects, extent, output)
+			})
 			destination = &skipWriter{output: io.MultiWriter(extent.check, output)}
 		}
 		if err := write(ctx, objects, extent, b.data[index], destination); err != nil {
