@@ -47,7 +47,7 @@ func (c *copier) walkDirectory(directory, relativeDirectory string, prefix objec
 		if err == nil && info.IsDir() {
 			relativePath += "/"
 		}
-		if c.exclusions.Matches(relativePath) || isPartialDownload(entry) || err != nil && c.exclusions.Matches(relativePath+"/") {
+		if c.exclusions.Matches(relativePath) || isPartialDownload(entry) {
 			continue
 		}
 		c.sourcePaths.add(relativePath)

@@ -54,7 +54,7 @@ func TestSyncDeletesNothingInDoubt(t *testing.T) {
 	require.NoError(t, os.Symlink("unmounted", broken+"/d"))
 	for _, pair := range []string{
 		broken + " s3://runs/in", broken + "/absent s3://runs/in", t.TempDir() + " s3://runs/in", "s3://runs/absent s3://runs/in",
-		"s3://absent/in s3://runs/in", "s3://runs/absent " + local,
+		"s3://absent/in s3://runs/in", "s3://runs/absent " + local, "--exclude */ " + broken + " s3://runs/in",
 	} {
 		requireFailure(t, exitFailure, strings.Fields("sync --delete "+pair)...)
 	}
