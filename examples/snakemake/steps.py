@@ -4,7 +4,8 @@ from pathlib import Path
 
 import mobula
 
-FILTER_COMMAND = r"""zcat | paste - - - - | awk -F '\t' -v n="$MIN_LENGTH" 'length($2) >= n' | tr '\t' '\n' |
+FILTER_COMMAND = """zcat | awk -v n="$MIN_LENGTH" '{ read = read $0 ORS } NR % 4 == 2 { size = length($0) }
+    NR % 4 == 0 { if (size >= n) printf "%s", read; read = "" } END { exit NR % 4 != 0 }' |
     gzip -n > "$MOBULA_OUTPUT_DIR/${MOBULA_INPUT_FILE##*/}" """
 COUNT_COMMAND = r"""printf '%s\t%d\n' "${MOBULA_INPUT_FILE##*/}" $(( $(zcat | wc -l) / 4 ))"""
 

@@ -120,14 +120,11 @@ func readValues(in *invocation, name, path string) (values []string, err error) 
 		return nil, err
 	}
 	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(text), "\n") {
-		// Lists that were joined with cat have a byte order mark inside.
-		if line = strings.TrimPrefix(line, "\ufeff"); strings.TrimSpace(line) == "" {
-			continue
-		}
-		if err := table.CheckListLine(name, line); err != nil {
+		if value, err := table.ParseListLine(name, line); err != nil {
 			return nil, fmt.Errorf("%s, line %d: %w", path, index+1, err)
+		} else if value != "" {
+			values = append(values, value)
 		}
-		values = append(values, line)
 	}
 	if len(values) == 0 {
 		return nil, fmt.Errorf("%s, line 1: the list is empty", path)

@@ -80,6 +80,14 @@ func TestOneDeniedKeyDoesNotStandForTheOthers(t *testing.T) {
 	err = alice.MoveObject(t.Context(), "runs", "readable/c", "runs", "granted/b")
 	require.ErrorContains(t, err, "the source was not deleted")
 	require.False(t, client.IsRejected(err), "the call replaced granted/b")
+	require.Error(t, administrator.MoveObject(t.Context(), "runs", "readable/c", "runs", "readable/c"))
+	requireSuccess(t, "stat", "s3://runs/readable/c")
+
+	// A listing is refused, and not reduced to the granted keys.
+	t.Setenv("AWS_ACCESS_KEY_ID", key.Id)
+	t.Setenv("AWS_SECRET_ACCESS_KEY", key.Secret)
+	requireRefusal(t, "sync --delete s3://runs/ "+directory, "nothing was deleted")
+	require.Len(t, readTree(t, directory), 3)
 }
 
 func TestGrantsOnPrefixesSufficeForGlobsAndDirectories(t *testing.T) {

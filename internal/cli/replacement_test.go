@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -14,6 +15,7 @@ import (
 
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // callbackReader calls itself at its end.
@@ -65,6 +67,16 @@ func TestPipeThatEndsInsideACompressedStreamStoresNothing(t *testing.T) {
 		}
 		runCommand(t, exitSuccess, truncated, "put", "s3://runs/b", "--", "cat")
 	}
+}
+
+func TestKnownBugDeadProducerOfTextReplacesAnObject(t *testing.T) {
+	startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "a")
+	producer := exec.CommandContext(t.Context(), "sh", "-c", "echo first line; kill -9 $$")
+	output, err := producer.Output()
+	require.Error(t, err)
+	status := Execute(t.Context(), []string{"cp", "--overwrite", "-", "s3://runs/a"}, bytes.NewReader(output), io.Discard, io.Discard)
+	testenv.ExpectBugIf(t, "K10a", status == exitSuccess, "the object is now %q", requireSuccess(t, "cat", "s3://runs/a"))
 }
 
 func TestPutStoresOnlyTheOutputOfASuccessfulCommand(t *testing.T) {

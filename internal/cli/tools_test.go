@@ -52,8 +52,9 @@ func TestToolsAndAssets(t *testing.T) {
 	})
 
 	t.Run("lists and workbooks", func(t *testing.T) {
-		directory := writeTree(t, map[string]string{"list": "a\r\n\r\nb \r\n", "sheet.xlsx": "PK\x03\x04\x14\x00"})
-		requireRefusal(t, "run --map true s3://tools/input --each k=@"+directory+"/list", `line 3: "b " has a space`)
+		directory := writeTree(t, map[string]string{"list": "a\r\n\r\n#b\r\n", "padded": "a \n", "sheet.xlsx": "PK\x03\x04\x14\x00"})
+		requireRefusal(t, "run --map true s3://tools/input --each k=@"+directory+"/list", `line 3: "#b" starts with #`)
+		require.Equal(t, "[a]\n", requireSuccess(t, "run", "--map", `echo "[$k]"`, "--each", "k=@"+directory+"/padded", "s3://tools/input"))
 		requireRefusal(t, "run --map true --tasks "+directory+"/sheet.xlsx", "is a workbook")
 	})
 

@@ -31,7 +31,7 @@ class Bucket:
         return self.url + key
 
     def put_reads(self, key, *sequences):
-        text = "".join(f"@read\n{sequence}\n+\n{'I' * len(sequence)}\n" for sequence in sequences)
+        text = "".join(f"@read\tRG:Z:1\n{sequence}\n+\n{'I' * len(sequence)}\n" for sequence in sequences)
         return self.put_object(key, gzip.compress(text.encode()))
 
 

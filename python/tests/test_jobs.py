@@ -124,6 +124,13 @@ def test_asset_directory_is_renewed_and_must_be_whole(client, s3, tmp_path, monk
         client.submit_job(Map("true"), tasks=[{"k": 1}], assets=url)
 
 
+def test_wait_reports_hidden_keys_and_stderr(client, bucket):
+    for key in "a", ".b":
+        bucket.put_object(key, b"")
+    with pytest.warns(UserWarning, match="(?s)leading dot: 1.*binary file matches"):
+        client.submit_job(Map("echo binary file matches >&2"), inputs=bucket.url + "*").wait()
+
+
 def test_token_starts_one_job(client, bucket):
     url = bucket.put_object("a", b"")
     assert len({client.submit_job(Map("true"), inputs=url, token=bucket.url).id for _ in range(2)}) == 1

@@ -33,16 +33,8 @@ func (p *parsedSpec) parseTable(spec *api.JobSpec) error {
 	}
 	if p.table = table.NewBuilder(spec.Environment); spec.Tasks != "" {
 		p.inputs = make([]input, 0, min(table.EstimateURLCount(spec.Tasks), maxNamedKeyCount))
-		if err := p.table.AddSheet(spec.Tasks, p.addInput); err != nil {
+		if err := p.parseSheet(spec); err != nil {
 			return rpc.Errorf(rpc.Invalid, "the table of tasks, %w", err)
-		}
-		for _, phase := range spec.Phases {
-			if !p.table.HasVariable(phase.GroupBy) {
-				continue
-			}
-			if err := table.CheckGroupColumn(spec.Tasks, phase.GroupBy); err != nil {
-				return rpc.Errorf(rpc.Invalid, "the table of tasks, %w", err)
-			}
 		}
 		p.plan.ShownInputs = []string{p.table.DescribeSheet()}
 	}
@@ -52,6 +44,24 @@ func (p *parsedSpec) parseTable(spec *api.JobSpec) error {
 		}
 	}
 	return nil
+}
+
+func (p *parsedSpec) parseSheet(spec *api.JobSpec) error {
+	if err := p.table.AddSheet(spec.Tasks, p.addInput); err != nil {
+		return err
+	}
+	var commands []string
+	isChecked := map[string]bool{}
+	for _, phase := range spec.Phases {
+		if commands = append(commands, phase.Command); isChecked[phase.GroupBy] || !p.table.HasVariable(phase.GroupBy) {
+			continue
+		}
+		if err := table.CheckGroupColumn(spec.Tasks, phase.GroupBy); err != nil {
+			return err
+		}
+		isChecked[phase.GroupBy] = true
+	}
+	return table.CheckTitle(spec.Tasks, strings.Join(commands, "\n"))
 }
 
 // parseGroups follows parseTable.

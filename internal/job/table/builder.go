@@ -71,7 +71,7 @@ func (b *Builder) AddSheet(text string, addURL func(url string) error) error {
 	addHeader := func(names []string) error {
 		for _, name := range names {
 			if err := b.addName(name); err != nil {
-				return fmt.Errorf("in the header: %w", err)
+				return fmt.Errorf("in the header: %w; if this line is a title, delete it", err)
 			}
 			namesSize += len(name) + len("=")
 		}
@@ -124,7 +124,7 @@ func (b *Builder) AddEach(each api.Each) error {
 		return fmt.Errorf("value %d of %s has a NUL byte or invalid UTF-8", index+1, each.Name)
 	}
 	for index, value := range each.Values {
-		if err := CheckPadding(value); err != nil {
+		if err := checkPadding(value); err != nil {
 			return fmt.Errorf("value %d of %s: %w", index+1, each.Name, err)
 		}
 	}

@@ -89,6 +89,7 @@ func TestBadSheetsAreRejectedByLine(t *testing.T) {
 		"a,b\n\"1\"x,2\n":                    "line 2: text follows the closing quote",
 		"a,b\n1,2\n #3,4\n":                  "line 3: it starts with #",
 		"a,b\n1,2\n# batch 2\n":              "line 3: it starts with #",
+		"a\n1\na\n2\n":                       "line 3: the row repeats the header",
 		"#a,b\n1,2\n":                        "line 1: it starts with #",
 		"a\tb\n1\t\"\n2\tx\n3\t\"\n":         "line 2: a quote joins the lines up to line 4",
 		"a,b,c\r1,\",x\r2,5\",y\r":           "line 2: a quote joins the lines up to line 3",

@@ -173,8 +173,8 @@ func scanSheet(text string, visitHeader, visitRow func(cells []string) error) (e
 		case !isHeaderQuoted && mayEncloseRows(cells):
 			return fmt.Errorf(`a quote joins the lines up to line %d, which could be rows of their own; write a lone quote as """", `+
 				"or quote the header's names if a cell has several lines", reader.lineNumber-1)
-		case columnCount > 1 && slices.Equal(cells[:columnCount], names):
-			return errors.New("the row repeats the header, as in two joined tables; delete it")
+		case (columnCount > 1 || !reader.isFirstCellQuoted) && slices.Equal(cells[:columnCount], names):
+			return errors.New("the row repeats the header, as in two joined tables; delete it, or rename the column")
 		}
 		rowCount++
 		return visitRow(cells[:columnCount])

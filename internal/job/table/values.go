@@ -3,7 +3,9 @@ package table
 // These checks refuse values that a person would read differently from a program.
 
 import (
+	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -16,8 +18,8 @@ func isInvisible(character rune) bool {
 	return unicode.IsSpace(character) || character >= utf8.RuneSelf && unicode.Is(unicode.Cf, character)
 }
 
-// CheckPadding fails if a value of --each has invisible characters around its text. A value that has only those is deliberate.
-func CheckPadding(value string) error {
+// checkPadding fails if a value of --each has invisible characters around its text. A value that has only those is deliberate.
+func checkPadding(value string) error {
 	if trimmed := strings.TrimFunc(value, isInvisible); trimmed != value && trimmed != "" {
 		return fmt.Errorf("%+.200q has a space or an invisible character at its start or end; remove it, "+
 			"or give the value as a quoted cell of --tasks", value)
@@ -25,10 +27,14 @@ func CheckPadding(value string) error {
 	return nil
 }
 
-// CheckListLine fails if a line of the list of the variable name, which is not blank, may not be meant as a value.
-func CheckListLine(name, line string) error {
+// ParseListLine returns the value on a line of the list of the variable name, or "" for a blank line. It drops padding as
+// for an unquoted cell, and fails if the line may not be meant as a value.
+func ParseListLine(name, line string) (string, error) {
+	line = strings.TrimFunc(line, isInvisible)
 	var problem string
 	switch {
+	case line == "":
+		return "", nil
 	case line[0] == '#':
 		problem = "starts with #, but a list has no comments; delete the line"
 	case line == name:
@@ -38,9 +44,9 @@ func CheckListLine(name, line string) error {
 	case strings.IndexByte(separators, line[len(line)-1]) >= 0 && len(line) > 1:
 		problem = "ends in a separator, as if a spreadsheet had saved empty columns; remove it"
 	default:
-		return CheckPadding(line)
+		return line, nil
 	}
-	return fmt.Errorf("%.200q %s, or give the value as a quoted cell of --tasks", line, problem)
+	return "", fmt.Errorf("%.200q %s, or give the value as a quoted cell of --tasks", line, problem)
 }
 
 // normalizeAppearance returns one text for all values that look like value.
@@ -84,4 +90,28 @@ func CheckGroupColumn(sheet, name string) error {
 		return err
 	}
 	return scanSheet(sheet, findColumn, checkRow) // The normalized spelling may come first.
+}
+
+var errScanStopped = errors.New("the scan was stopped")
+
+// CheckTitle fails if a valid sheet has one column, and its first row may be the header below a title of one word: that row
+// is a name, and either precedes a URL, or is used as a variable by commands, which never mention the header.
+func CheckTitle(sheet, commands string) error {
+	var lines []string
+	addLine := func(cells []string) error {
+		if lines = append(lines, cells[0]); len(cells) > 1 || len(lines) > 1 && !namePattern.MatchString(lines[1]) {
+			return errScanStopped
+		} else if len(lines) < 3 {
+			return nil
+		}
+		isUsed := regexp.MustCompile(`\$\{?`+lines[1]+`\b`).MatchString(commands) && !strings.Contains(commands, lines[0])
+		if !isUsed && !strings.HasPrefix(lines[2], URLScheme) {
+			return errScanStopped
+		}
+		return fmt.Errorf("the row before it, %s, may be the header below the title %s; delete the title, or move that row down", lines[1], lines[0])
+	}
+	if err := scanSheet(sheet, addLine, addLine); !errors.Is(err, errScanStopped) {
+		return err
+	}
+	return nil
 }

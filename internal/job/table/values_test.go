@@ -26,10 +26,23 @@ func TestGroupColumnHasOneVisibleValueForEachGroup(t *testing.T) {
 }
 
 func TestListLinesThatMayNotBeValuesAreRejected(t *testing.T) {
-	for _, line := range []string{"chr2 ", "\u00a0chr2", "chr2\t", "#chr2", "region", `"chr2"`, "chr2,,"} {
-		require.ErrorContains(t, CheckListLine("region", line), "as a quoted cell of --tasks", "%q", line)
+	for _, line := range []string{" #chr2", "region", `"chr2"`, "chr2,,"} {
+		_, err := ParseListLine("region", line)
+		require.ErrorContains(t, err, "as a quoted cell of --tasks", "%q", line)
 	}
-	for _, line := range []string{"chr2:1,000-2,000", "a b", "a#b", `"a" "b"`, `"`, ",", "chr1\t1\t9"} {
-		require.NoError(t, CheckListLine("region", line), "%q", line)
+	for _, expected := range []string{"chr2:1,000-2,000", "a b", "a#b", `"a" "b"`, `"`, ",", "chr1\t1\t9", ""} {
+		value, err := ParseListLine("region", "\ufeff\u00a0"+expected+" \t")
+		require.NoError(t, err, "%q", expected)
+		require.Equal(t, expected, value)
+	}
+}
+
+func TestTitleOfOneWordIsRejected(t *testing.T) {
+	require.ErrorContains(t, CheckTitle("Cohort\nreads\ns3://b/k\n", "./run.sh"), "line 3: the row before it, reads, may be the header")
+	require.ErrorContains(t, CheckTitle("Cohort\n\nsample\ns1\n", `echo "${sample}"`), "below the title Cohort")
+	for sheet, commands := range map[string]string{
+		"sample\ns1\ns2\n": "./run.sh $s10", "name\nx\ny\n": "x=1; echo $x $name", "a,b\nreads,1\ns3://b/k,2\n": "$reads", "a\n(\ns3://b/k\n": "", "a\nb\n": "",
+	} {
+		require.NoError(t, CheckTitle(sheet, commands), "%q", sheet)
 	}
 }

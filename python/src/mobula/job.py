@@ -6,6 +6,7 @@ import math
 import secrets
 import sys
 import time
+import warnings
 from collections.abc import Callable, Iterator
 from http.client import HTTPResponse, IncompleteRead
 from itertools import islice
@@ -34,6 +35,18 @@ def print_progress(status: JobStatus) -> None:
     counts = "{succeeded_count} of {input_count} succeeded, {failed_count} failed, {running_count} running"
     reason = f" ({status['waiting']})" if "waiting" in status else ""
     print(f"job {status['id']} {status['state']}: {counts.format_map(status)}{reason}", file=sys.stderr)
+
+
+def _warn_about_omissions(status: JobStatus) -> None:
+    """Report what the command line reports at a job's end. Python shows each distinct warning once."""
+    lines = []
+    if status["hidden_count"] > 0:
+        lines.append(f"hidden keys left out, because a wildcard does not match a leading dot: {status['hidden_count']}")
+    if summary := status.get("stderr"):
+        lines.append(f"successful tasks that wrote to stderr: {summary['task_count']}. The commonest last lines:")
+        lines += [f"{line['task_count']:7} | {line['text']!r}" for line in summary["last_lines"] or []]
+    if lines:
+        warnings.warn(f"job {status['id']}: " + "\n".join(lines), stacklevel=1)
 
 
 def _has_ended(status: JobStatus) -> bool:
@@ -70,6 +83,7 @@ class Job:
 
         on_status gets the status every interval seconds, and the final one. After timeout seconds this raises
         TimeoutError, and the job runs on. With check, it raises JobFailedError unless the job has succeeded.
+        It warns of hidden keys that a glob has left out, and of the stderr of successful tasks.
         """
         deadline = time.monotonic() + timeout
         while True:
@@ -86,6 +100,7 @@ class Job:
                     break
             if time.monotonic() >= deadline:
                 raise TimeoutError(f"job {self.id} has not ended within {timeout} s")
+        _warn_about_omissions(status)
         if check and status["state"] != "succeeded":
             raise JobFailedError(status, list(islice(self.list_results(failed_only=True), SHOWN_FAILURE_COUNT)))
         return status
