@@ -12,4 +12,4 @@
 
 `mobula.worker` must load in an image without botocore, so the package imports its other modules on first use.
 
-Snakemake 7.21 runs a `run:` block in a child process, which reported "Nothing to be done" under `--forceall` and left the old result. The example therefore says to remove its local files.
+Snakemake 7.21 runs a `run:` block in a child process, which reported "Nothing to be done" under `--forceall` and left the old result. The example's steps are therefore [a script](bugs/n826-snakemake-example-kept-old-results.md).

@@ -86,7 +86,7 @@ Chosen: the last. A wrong sign now costs one flag instead of a wrong count. A ta
 ## Tables without numbers
 
 Such a table shows no sign if it lacks a header. One more sign was considered: a field of the first record that recurs in its column. It would refuse an ordinary table whose column `smoker` has
-the values `smoker` and `non-smoker`, and still miss one of unique names. So `csv` stays a declaration that the first record is the header.
+the values `smoker` and `non-smoker`, and still miss one of unique names. So version 4 took `csv` for a declaration that the first record is the header. [Now](bugs/k17-first-row-of-text-was-a-header.md) such a table needs a flag.
 
 ## The comparison with GNU parallel
 

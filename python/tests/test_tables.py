@@ -1,5 +1,8 @@
 """The conversion of cells, which needs no cluster."""
 
+import re
+from pathlib import Path
+
 import numpy
 import pandas
 import pytest
@@ -33,3 +36,11 @@ def test_named_levels_of_the_index_are_columns():
     frame = pandas.DataFrame({"a": [1], "b": [2.5]}).set_index("a", append=True)
     assert format_table(frame) == "a,b\r\n1,2.5\r\n"
     assert format_table(frame.reset_index("a").set_index(["a", "b"], drop=False)) == "a,b\r\n1,2.5\r\n"
+
+
+def test_manual_reads_a_sheet_as_written(tmp_path, monkeypatch):
+    manual = (Path(__file__).parents[2] / "docs/python.md").read_text()
+    monkeypatch.chdir(tmp_path)
+    Path("pairs.csv").write_text("a,b\nNA,007\n")
+    table = eval(re.search(r"pandas\.read_csv\(.*?\)", manual)[0])
+    assert format_table(table) == "a,b\r\nNA,007\r\n"
