@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const sumNumbers = `awk '{n += $1} END {print n + 0}'`
@@ -142,9 +143,10 @@ func TestJoinRefusesPiecesThatCouldBeBinary(t *testing.T) {
 	require.Equal(t, "4\n", f.runJob(f.newSpec(mapPhase(`printf 'Zo\xeb'`), reducePhase("wc -c", 1))))
 }
 
-func TestBinaryThatLooksLikeTextGainsANewline(t *testing.T) {
+func TestKnownBugBinaryThatLooksLikeTextGainsANewline(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
 	f.putObjects(map[string]string{"in/a": "ABCD"})
-	require.Equal(t, "5\n", f.runJob(f.newSpec(reducePhase("wc -c", 1))), "the float32 781.035 is also text")
+	output := f.runJob(f.newSpec(reducePhase("wc -c", 1)))
+	testenv.ExpectBugIf(t, "K12", output != "4\n", "the reducer read %q bytes of the float32 781.035, expected 4", output)
 }
