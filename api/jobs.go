@@ -267,6 +267,7 @@ const (
 	InvalidOutput       TaskErrorCode = "InvalidOutput"
 	LineTooLong         TaskErrorCode = "LineTooLong"
 	OutOfSpace          TaskErrorCode = "OutOfSpace"
+	ToolMismatch        TaskErrorCode = "ToolMismatch"
 	UpstreamFailed      TaskErrorCode = "UpstreamFailed"
 	Cancelled           TaskErrorCode = "Cancelled"
 	Internal            TaskErrorCode = "Internal"

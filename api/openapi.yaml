@@ -1231,7 +1231,7 @@ components:
         code:
           type: string
           enum: [NonZeroExit, MemoryLimitExceeded, DiskLimitExceeded, Timeout, InputNotFound,
-            InputUnavailable, AccessDenied, QuotaExceeded, OutputKeyTooLong, OutputConflict, InvalidOutput, LineTooLong, OutOfSpace, UpstreamFailed, Cancelled, Internal]
+            InputUnavailable, AccessDenied, QuotaExceeded, OutputKeyTooLong, OutputConflict, InvalidOutput, LineTooLong, OutOfSpace, ToolMismatch, UpstreamFailed, Cancelled, Internal]
         exit_code: {type: integer}
         message: {type: string}
         stderr: {type: string, description: The last 4 KiB.}

@@ -128,6 +128,7 @@ func (a *Agent) computeBatch(members []*attempt) (results []sandbox.BatchResult,
 	if results, isDeclined, err = box.RunBatch(ctx, j.plan.Stages[0].Commands[0], inputs); err != nil {
 		box.Close()
 	} else {
+		a.collectHostPrograms(j, box)
 		a.sandboxes.put(j, key, box)
 	}
 	return results, isDeclined, time.Since(start)

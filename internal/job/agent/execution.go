@@ -411,7 +411,7 @@ func (e *execution) runCommand(key sandboxKey, task sandbox.Task) (*api.TaskErro
 		failure, err = j.commands.runTask(e, box, task)
 		return err
 	})
-	if err != nil {
+	if e.agent.collectHostPrograms(j, box); err != nil {
 		box.Close()
 	} else {
 		e.releaseSandbox(key, box, task)

@@ -57,6 +57,7 @@ func (a *Agent) packInitFiles(t *attempt, archive *spool) (*jobpb.InitResult, er
 	if err != nil {
 		return nil, err
 	}
+	a.collectHostPrograms(t.job, box)
 	box.Close()
 	directory, failure := spec.JobFiles.GetInitResult()
 	if failure != nil {

@@ -224,7 +224,7 @@ func (a *Agent) handleRunPiece(ctx context.Context, _ rpc.NodeID, request *jobpb
 		return response, err
 	}
 	defer output.remove()
-	if err == nil {
+	if response.HostPrograms = a.listHostPrograms(j); err == nil {
 		err = a.awaitVerification(ctx, j)
 	}
 	if file := output.getFile("stdout"); err == nil && file.Path != "" {

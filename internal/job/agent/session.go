@@ -154,6 +154,8 @@ type jobState struct {
 	preparation    jobpb.Preparation
 	preparedPhases []uint32
 
+	hostPrograms hostProgramList
+
 	trees jobTrees
 	// assetMutex guards assetFiles, which is nil until all assets are cached.
 	assetMutex sync.Mutex
@@ -187,6 +189,7 @@ func (j *jobState) closeSession() {
 	}
 	j.retained = map[uint64]*attempt{}
 	j.responseTimer.Stop()
+	j.hostPrograms.reportedCount = 0
 	j.attempts, j.queue, j.outcomes, j.started, j.heldReply, j.reportedWindow = map[uint64]*attempt{}, nil, nil, nil, nil, 0
 }
 
@@ -380,6 +383,7 @@ func (a *Agent) sendResponse(j *jobState) {
 	response := &jobpb.ExchangeResponse{
 		Outcomes: j.outcomes, StartedAttempts: j.started, RunningCount: uint32(j.runningCount), Window: uint32(j.reportedWindow),
 		CpuUs: j.unreportedCPUMicroseconds.Swap(0), Fault: a.fault, Preparation: j.preparation, ProcessId: a.processID,
+		HostPrograms: j.hostPrograms.takeUnreported(),
 	}
 	response.TaskIntervalUs = uint32(min(j.meanDuration/time.Duration(max(1, j.runningCount)), time.Hour).Microseconds())
 	if j.waiting != "" && time.Since(j.waitingSince) < waitingLifetime {

@@ -332,6 +332,7 @@ func (s *splitRun) callRemote(ctx context.Context, request *jobpb.PieceRequest) 
 	if response, err = job.RunPieceMethod.Call(ctx, objects.Member.GetTransport(), s.remote, request); err != nil {
 		return nil, nil, err
 	}
+	s.agent.addHostPrograms(s.attempt.job, response.HostPrograms...)
 	output = s.agent.newSpool()
 	if staged := response.StagedOutput; staged != nil {
 		err = publish.CopyStagedFile(ctx, objects, s.plan, 0, staged, output)

@@ -188,6 +188,7 @@ func (p *planner) getExecutable(name string) *executable {
 	found, isCached := p.current.executables[name]
 	if !isCached {
 		if found = p.findExecutable(name); found != nil {
+			p.runner.RecordProgram(found.path)
 			found.isKnown = p.runner.IsKnownProgram(cmp.Or(found.target, found.path))
 			found.canPersist = found.isKnown && persistent.CanPersist(cmp.Or(found.target, found.path))
 		}

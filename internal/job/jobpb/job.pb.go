@@ -1563,7 +1563,9 @@ type Record struct {
 	// Set in a final state: the tasks that have failed after their commit, because their files were withdrawn. See computeTaskHash.
 	WithdrawnTaskHashes []uint64 `protobuf:"fixed64,73,rep,packed,name=withdrawn_task_hashes,json=withdrawnTaskHashes,proto3" json:"withdrawn_task_hashes,omitempty"`
 	// In STATE_QUEUED: the key of the hidden object that holds the submitted specification.
-	SpecKey       string `protobuf:"bytes,500,opt,name=spec_key,json=specKey,proto3" json:"spec_key,omitempty"`
+	SpecKey string `protobuf:"bytes,500,opt,name=spec_key,json=specKey,proto3" json:"spec_key,omitempty"`
+	// Since format version 5: those on which committed results may depend.
+	HostPrograms  []*HostProgram `protobuf:"bytes,142,rep,name=host_programs,json=hostPrograms,proto3" json:"host_programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1794,6 +1796,74 @@ func (x *Record) GetSpecKey() string {
 	return ""
 }
 
+func (x *Record) GetHostPrograms() []*HostProgram {
+	if x != nil {
+		return x.HostPrograms
+	}
+	return nil
+}
+
+// HostProgram is a version of a sandbox.HostProgram, and the node that has first used it.
+type HostProgram struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	NodeName      string                 `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostProgram) Reset() {
+	*x = HostProgram{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostProgram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostProgram) ProtoMessage() {}
+
+func (x *HostProgram) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostProgram.ProtoReflect.Descriptor instead.
+func (*HostProgram) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *HostProgram) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *HostProgram) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *HostProgram) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
+}
+
 // InitResult is the one outcome of a job's init command that counts.
 type InitResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1810,7 +1880,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1892,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +1905,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InitResult) GetFailure() *Failure {
@@ -1876,7 +1946,7 @@ type HostChange struct {
 
 func (x *HostChange) Reset() {
 	*x = HostChange{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1958,7 @@ func (x *HostChange) String() string {
 func (*HostChange) ProtoMessage() {}
 
 func (x *HostChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1971,7 @@ func (x *HostChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostChange.ProtoReflect.Descriptor instead.
 func (*HostChange) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HostChange) GetUnixMs() int64 {
@@ -1932,7 +2002,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1944,7 +2014,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1957,7 +2027,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Failure) GetCode() string {
@@ -2034,7 +2104,7 @@ type FailureLog struct {
 
 func (x *FailureLog) Reset() {
 	*x = FailureLog{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2046,7 +2116,7 @@ func (x *FailureLog) String() string {
 func (*FailureLog) ProtoMessage() {}
 
 func (x *FailureLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2059,7 +2129,7 @@ func (x *FailureLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureLog.ProtoReflect.Descriptor instead.
 func (*FailureLog) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FailureLog) GetStderr() *StreamExcerpt {
@@ -2088,7 +2158,7 @@ type StreamExcerpt struct {
 
 func (x *StreamExcerpt) Reset() {
 	*x = StreamExcerpt{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2100,7 +2170,7 @@ func (x *StreamExcerpt) String() string {
 func (*StreamExcerpt) ProtoMessage() {}
 
 func (x *StreamExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2113,7 +2183,7 @@ func (x *StreamExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamExcerpt.ProtoReflect.Descriptor instead.
 func (*StreamExcerpt) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StreamExcerpt) GetHead() []byte {
@@ -2177,7 +2247,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2259,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2272,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Result) GetFormatVersion() uint32 {
@@ -2352,7 +2422,7 @@ type OutputFile struct {
 
 func (x *OutputFile) Reset() {
 	*x = OutputFile{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2434,7 @@ func (x *OutputFile) String() string {
 func (*OutputFile) ProtoMessage() {}
 
 func (x *OutputFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2447,7 @@ func (x *OutputFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
 func (*OutputFile) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutputFile) GetName() string {
@@ -2425,7 +2495,7 @@ type ReusedOutput struct {
 
 func (x *ReusedOutput) Reset() {
 	*x = ReusedOutput{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2437,7 +2507,7 @@ func (x *ReusedOutput) String() string {
 func (*ReusedOutput) ProtoMessage() {}
 
 func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2450,7 +2520,7 @@ func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReusedOutput.ProtoReflect.Descriptor instead.
 func (*ReusedOutput) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReusedOutput) GetBlob() *blobpb.Blob {
@@ -2526,7 +2596,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2608,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2621,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Task) GetStage() uint32 {
@@ -2674,7 +2744,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2686,7 +2756,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2699,7 +2769,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Row) GetVariables() []string {
@@ -2763,7 +2833,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2775,7 +2845,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2788,7 +2858,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Group) GetValue() string {
@@ -2822,7 +2892,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2834,7 +2904,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2847,7 +2917,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Assignment) GetAttempt() uint64 {
@@ -2910,7 +2980,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2922,7 +2992,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2935,7 +3005,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ExchangeRequest) GetJobId() string {
@@ -3043,7 +3113,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3055,7 +3125,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3068,7 +3138,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Outcome) GetAttempt() uint64 {
@@ -3194,14 +3264,16 @@ type ExchangeResponse struct {
 	Fault       string      `protobuf:"bytes,70,opt,name=fault,proto3" json:"fault,omitempty"`
 	Preparation Preparation `protobuf:"varint,140,opt,name=preparation,proto3,enum=mobula.job.Preparation" json:"preparation,omitempty"`
 	// Differs after each start of the node. Version 4 sends zero.
-	ProcessId     uint64 `protobuf:"fixed64,141,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ProcessId uint64 `protobuf:"fixed64,141,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Those that are new in this session. The outcomes depend on no others than the session has had.
+	HostPrograms  []*HostProgram `protobuf:"bytes,142,rep,name=host_programs,json=hostPrograms,proto3" json:"host_programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3213,7 +3285,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3226,7 +3298,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
@@ -3299,6 +3371,13 @@ func (x *ExchangeResponse) GetProcessId() uint64 {
 	return 0
 }
 
+func (x *ExchangeResponse) GetHostPrograms() []*HostProgram {
+	if x != nil {
+		return x.HostPrograms
+	}
+	return nil
+}
+
 type EndRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	JobId         string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
@@ -3308,7 +3387,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3320,7 +3399,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3333,7 +3412,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EndRequest) GetJobId() string {
@@ -3353,7 +3432,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3444,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3457,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StatusRequest) GetJobId() string {
@@ -3412,7 +3491,7 @@ type OpenShellRequest struct {
 
 func (x *OpenShellRequest) Reset() {
 	*x = OpenShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3424,7 +3503,7 @@ func (x *OpenShellRequest) String() string {
 func (*OpenShellRequest) ProtoMessage() {}
 
 func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3437,7 +3516,7 @@ func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
 func (*OpenShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *OpenShellRequest) GetPlan() *Plan {
@@ -3500,7 +3579,7 @@ type ShellRequest struct {
 
 func (x *ShellRequest) Reset() {
 	*x = ShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3512,7 +3591,7 @@ func (x *ShellRequest) String() string {
 func (*ShellRequest) ProtoMessage() {}
 
 func (x *ShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3525,7 +3604,7 @@ func (x *ShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
 func (*ShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShellRequest) GetShellId() string {
@@ -3594,7 +3673,7 @@ type ShellResponse struct {
 
 func (x *ShellResponse) Reset() {
 	*x = ShellResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3606,7 +3685,7 @@ func (x *ShellResponse) String() string {
 func (*ShellResponse) ProtoMessage() {}
 
 func (x *ShellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3619,7 +3698,7 @@ func (x *ShellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
 func (*ShellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShellResponse) GetOffset() int64 {
@@ -3675,7 +3754,7 @@ type AssetRequest struct {
 
 func (x *AssetRequest) Reset() {
 	*x = AssetRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3687,7 +3766,7 @@ func (x *AssetRequest) String() string {
 func (*AssetRequest) ProtoMessage() {}
 
 func (x *AssetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3700,7 +3779,7 @@ func (x *AssetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
 func (*AssetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{34}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *AssetRequest) GetVersion() string {
@@ -3728,7 +3807,7 @@ type AssetResponse struct {
 
 func (x *AssetResponse) Reset() {
 	*x = AssetResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3740,7 +3819,7 @@ func (x *AssetResponse) String() string {
 func (*AssetResponse) ProtoMessage() {}
 
 func (x *AssetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3753,7 +3832,7 @@ func (x *AssetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
 func (*AssetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{35}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AssetResponse) GetParent() uint32 {
@@ -3782,7 +3861,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3794,7 +3873,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3807,7 +3886,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{36}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LogsRequest) GetJobId() string {
@@ -3840,7 +3919,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3852,7 +3931,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3865,7 +3944,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{37}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogsResponse) GetLogs() []*TaskLog {
@@ -3890,7 +3969,7 @@ type TaskLog struct {
 
 func (x *TaskLog) Reset() {
 	*x = TaskLog{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3902,7 +3981,7 @@ func (x *TaskLog) String() string {
 func (*TaskLog) ProtoMessage() {}
 
 func (x *TaskLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3915,7 +3994,7 @@ func (x *TaskLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskLog.ProtoReflect.Descriptor instead.
 func (*TaskLog) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{38}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *TaskLog) GetStage() uint32 {
@@ -3980,7 +4059,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3992,7 +4071,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4005,7 +4084,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{39}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *PieceRequest) GetJobId() string {
@@ -4120,15 +4199,17 @@ type PieceResponse struct {
 	// Unset if the piece is empty.
 	Result *Result `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
 	// The piece's stdout, unless it is so large that it has been staged.
-	Output        []byte      `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
-	StagedOutput  *OutputFile `protobuf:"bytes,4,opt,name=staged_output,json=stagedOutput,proto3" json:"staged_output,omitempty"`
+	Output       []byte      `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`
+	StagedOutput *OutputFile `protobuf:"bytes,4,opt,name=staged_output,json=stagedOutput,proto3" json:"staged_output,omitempty"`
+	// All that the job has used on the node.
+	HostPrograms  []*HostProgram `protobuf:"bytes,142,rep,name=host_programs,json=hostPrograms,proto3" json:"host_programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PieceResponse) Reset() {
 	*x = PieceResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4140,7 +4221,7 @@ func (x *PieceResponse) String() string {
 func (*PieceResponse) ProtoMessage() {}
 
 func (x *PieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4153,7 +4234,7 @@ func (x *PieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceResponse.ProtoReflect.Descriptor instead.
 func (*PieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{40}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PieceResponse) GetSummary() []int64 {
@@ -4180,6 +4261,13 @@ func (x *PieceResponse) GetOutput() []byte {
 func (x *PieceResponse) GetStagedOutput() *OutputFile {
 	if x != nil {
 		return x.StagedOutput
+	}
+	return nil
+}
+
+func (x *PieceResponse) GetHostPrograms() []*HostProgram {
+	if x != nil {
+		return x.HostPrograms
 	}
 	return nil
 }
@@ -4331,7 +4419,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xa2\t\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xe1\t\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12$\n" +
@@ -4365,10 +4453,15 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fpublication_sum\x18J \x01(\x06R\x0epublicationSum\x12*\n" +
 	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\x122\n" +
 	"\x15withdrawn_task_hashes\x18I \x03(\x06R\x13withdrawnTaskHashes\x12\x1a\n" +
-	"\bspec_key\x18\xf4\x03 \x01(\tR\aspecKey\x1aC\n" +
+	"\bspec_key\x18\xf4\x03 \x01(\tR\aspecKey\x12=\n" +
+	"\rhost_programs\x18\x8e\x01 \x03(\v2\x17.mobula.job.HostProgramR\fhostPrograms\x1aC\n" +
 	"\x15RejectedAttemptsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10J\x04\bH\x10I\"\xac\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x0f\x10\x10J\x04\bH\x10I\"V\n" +
+	"\vHostProgram\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1b\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"\xac\x01\n" +
 	"\n" +
 	"InitResult\x12-\n" +
 	"\afailure\x18\x01 \x01(\v2\x13.mobula.job.FailureR\afailure\x120\n" +
@@ -4500,7 +4593,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0eunlinked_files\x186 \x01(\fR\runlinkedFiles\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\x12*\n" +
-	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\xf8\x02\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\xb7\x03\n" +
 	"\x10ExchangeResponse\x12/\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
@@ -4512,7 +4605,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x05fault\x18F \x01(\tR\x05fault\x12:\n" +
 	"\vpreparation\x18\x8c\x01 \x01(\x0e2\x17.mobula.job.PreparationR\vpreparation\x12\x1e\n" +
 	"\n" +
-	"process_id\x18\x8d\x01 \x01(\x06R\tprocessId\"#\n" +
+	"process_id\x18\x8d\x01 \x01(\x06R\tprocessId\x12=\n" +
+	"\rhost_programs\x18\x8e\x01 \x03(\v2\x17.mobula.job.HostProgramR\fhostPrograms\"#\n" +
 	"\n" +
 	"EndRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\"?\n" +
@@ -4582,12 +4676,13 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x02id\x18\n" +
 	" \x01(\x06R\x02id\x12\x10\n" +
 	"\x03end\x18\v \x01(\x03R\x03end\x12/\n" +
-	"\x13raised_memory_bytes\x18\xf4\x03 \x01(\x04R\x11raisedMemoryBytesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb1\x01\n" +
+	"\x13raised_memory_bytes\x18\xf4\x03 \x01(\x04R\x11raisedMemoryBytesJ\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xf0\x01\n" +
 	"\rPieceResponse\x12\x19\n" +
 	"\asummary\x18\xfa\x01 \x03(\x03R\asummary\x12*\n" +
 	"\x06result\x18\x02 \x01(\v2\x12.mobula.job.ResultR\x06result\x12\x16\n" +
 	"\x06output\x18\x03 \x01(\fR\x06output\x12;\n" +
-	"\rstaged_output\x18\x04 \x01(\v2\x16.mobula.job.OutputFileR\fstagedOutputJ\x04\b\x01\x10\x02*\x92\x01\n" +
+	"\rstaged_output\x18\x04 \x01(\v2\x16.mobula.job.OutputFileR\fstagedOutput\x12=\n" +
+	"\rhost_programs\x18\x8e\x01 \x03(\v2\x17.mobula.job.HostProgramR\fhostProgramsJ\x04\b\x01\x10\x02*\x92\x01\n" +
 	"\x05State\x12\x14\n" +
 	"\x10STATE_SUBMITTING\x10\x00\x12\x12\n" +
 	"\x0eSTATE_REJECTED\x10\x01\x12\x11\n" +
@@ -4623,7 +4718,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -4642,109 +4737,113 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*StderrSummary)(nil),           // 14: mobula.job.StderrSummary
 	(*StderrLine)(nil),              // 15: mobula.job.StderrLine
 	(*Record)(nil),                  // 16: mobula.job.Record
-	(*InitResult)(nil),              // 17: mobula.job.InitResult
-	(*HostChange)(nil),              // 18: mobula.job.HostChange
-	(*Failure)(nil),                 // 19: mobula.job.Failure
-	(*FailureLog)(nil),              // 20: mobula.job.FailureLog
-	(*StreamExcerpt)(nil),           // 21: mobula.job.StreamExcerpt
-	(*Result)(nil),                  // 22: mobula.job.Result
-	(*OutputFile)(nil),              // 23: mobula.job.OutputFile
-	(*ReusedOutput)(nil),            // 24: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 25: mobula.job.Task
-	(*Row)(nil),                     // 26: mobula.job.Row
-	(*Group)(nil),                   // 27: mobula.job.Group
-	(*Assignment)(nil),              // 28: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 29: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 30: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 31: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 32: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 33: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 34: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 35: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 36: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 37: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 38: mobula.job.AssetResponse
-	(*LogsRequest)(nil),             // 39: mobula.job.LogsRequest
-	(*LogsResponse)(nil),            // 40: mobula.job.LogsResponse
-	(*TaskLog)(nil),                 // 41: mobula.job.TaskLog
-	(*PieceRequest)(nil),            // 42: mobula.job.PieceRequest
-	(*PieceResponse)(nil),           // 43: mobula.job.PieceResponse
-	nil,                             // 44: mobula.job.Progress.GroupCountsEntry
-	nil,                             // 45: mobula.job.Record.RejectedAttemptsEntry
-	(*metadatapb.NamedKey)(nil),     // 46: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 47: mobula.cluster.Bucket
-	(*clusterpb.Image)(nil),         // 48: mobula.cluster.Image
-	(*blobpb.Blob)(nil),             // 49: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 50: mobula.metadata.PinnedObject
+	(*HostProgram)(nil),             // 17: mobula.job.HostProgram
+	(*InitResult)(nil),              // 18: mobula.job.InitResult
+	(*HostChange)(nil),              // 19: mobula.job.HostChange
+	(*Failure)(nil),                 // 20: mobula.job.Failure
+	(*FailureLog)(nil),              // 21: mobula.job.FailureLog
+	(*StreamExcerpt)(nil),           // 22: mobula.job.StreamExcerpt
+	(*Result)(nil),                  // 23: mobula.job.Result
+	(*OutputFile)(nil),              // 24: mobula.job.OutputFile
+	(*ReusedOutput)(nil),            // 25: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 26: mobula.job.Task
+	(*Row)(nil),                     // 27: mobula.job.Row
+	(*Group)(nil),                   // 28: mobula.job.Group
+	(*Assignment)(nil),              // 29: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 30: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 31: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 32: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 33: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 34: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 35: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 36: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 37: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 38: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 39: mobula.job.AssetResponse
+	(*LogsRequest)(nil),             // 40: mobula.job.LogsRequest
+	(*LogsResponse)(nil),            // 41: mobula.job.LogsResponse
+	(*TaskLog)(nil),                 // 42: mobula.job.TaskLog
+	(*PieceRequest)(nil),            // 43: mobula.job.PieceRequest
+	(*PieceResponse)(nil),           // 44: mobula.job.PieceResponse
+	nil,                             // 45: mobula.job.Progress.GroupCountsEntry
+	nil,                             // 46: mobula.job.Record.RejectedAttemptsEntry
+	(*metadatapb.NamedKey)(nil),     // 47: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 48: mobula.cluster.Bucket
+	(*clusterpb.Image)(nil),         // 49: mobula.cluster.Image
+	(*blobpb.Blob)(nil),             // 50: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 51: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	3,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	4,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	5,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	46, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	47, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	47, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	47, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	48, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	48, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	6,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
 	12, // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
-	47, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
-	47, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
-	47, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
-	48, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
+	48, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
+	48, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
+	48, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
+	49, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
 	10, // 12: mobula.job.Plan.table:type_name -> mobula.job.TableLocation
 	11, // 13: mobula.job.Plan.path_roots:type_name -> mobula.job.PathRoot
 	9,  // 14: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
 	8,  // 15: mobula.job.Plan.image_plan:type_name -> mobula.job.Plan
 	4,  // 16: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
-	48, // 17: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
+	49, // 17: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
 	14, // 18: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	44, // 19: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
+	45, // 19: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
 	15, // 20: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
 	8,  // 21: mobula.job.Record.plan:type_name -> mobula.job.Plan
 	0,  // 22: mobula.job.Record.state:type_name -> mobula.job.State
 	13, // 23: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	45, // 24: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	17, // 25: mobula.job.Record.init:type_name -> mobula.job.InitResult
-	19, // 26: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
-	23, // 27: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
-	20, // 28: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
-	21, // 29: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
-	21, // 30: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
-	19, // 31: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	23, // 32: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	26, // 33: mobula.job.Result.row:type_name -> mobula.job.Row
-	49, // 34: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	22, // 35: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	47, // 36: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	47, // 37: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	50, // 38: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	50, // 39: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	24, // 40: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	19, // 41: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	26, // 42: mobula.job.Task.row:type_name -> mobula.job.Row
-	27, // 43: mobula.job.Task.group:type_name -> mobula.job.Group
-	8,  // 44: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	28, // 45: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	7,  // 46: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	7,  // 47: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	17, // 48: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
-	1,  // 49: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	25, // 50: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	17, // 51: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	30, // 52: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	2,  // 53: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
-	8,  // 54: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	25, // 55: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	19, // 56: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	8,  // 57: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	41, // 58: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	50, // 59: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	22, // 60: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	23, // 61: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	46, // 24: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	18, // 25: mobula.job.Record.init:type_name -> mobula.job.InitResult
+	17, // 26: mobula.job.Record.host_programs:type_name -> mobula.job.HostProgram
+	20, // 27: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
+	24, // 28: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
+	21, // 29: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
+	22, // 30: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
+	22, // 31: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
+	20, // 32: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	24, // 33: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	27, // 34: mobula.job.Result.row:type_name -> mobula.job.Row
+	50, // 35: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	23, // 36: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	48, // 37: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	48, // 38: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	51, // 39: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	51, // 40: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	25, // 41: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	20, // 42: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	27, // 43: mobula.job.Task.row:type_name -> mobula.job.Row
+	28, // 44: mobula.job.Task.group:type_name -> mobula.job.Group
+	8,  // 45: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	29, // 46: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	7,  // 47: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	7,  // 48: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	18, // 49: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 50: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	26, // 51: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	18, // 52: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	31, // 53: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	2,  // 54: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
+	17, // 55: mobula.job.ExchangeResponse.host_programs:type_name -> mobula.job.HostProgram
+	8,  // 56: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	26, // 57: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	20, // 58: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	8,  // 59: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	42, // 60: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	51, // 61: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	23, // 62: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	24, // 63: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	17, // 64: mobula.job.PieceResponse.host_programs:type_name -> mobula.job.HostProgram
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -4752,14 +4851,14 @@ func file_internal_job_jobpb_job_proto_init() {
 	if File_internal_job_jobpb_job_proto != nil {
 		return
 	}
-	file_internal_job_jobpb_job_proto_msgTypes[19].OneofWrappers = []any{}
+	file_internal_job_jobpb_job_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,7 +53,10 @@ type programRegistry struct {
 }
 
 // IsKnownProgram reports whether a fast path may take the file at path for the program of its name.
-func (r *Runner) IsKnownProgram(path string) bool { return r.programs.isKnown(path) }
+func (r *Runner) IsKnownProgram(path string) bool {
+	r.RecordProgram(path)
+	return r.programs.isKnown(path)
+}
 
 func (r *programRegistry) isKnown(path string) bool {
 	if len(r.root.Image) == 0 {

@@ -39,6 +39,7 @@ func (r *Runner) CreateResident(program Program, prepare func(pid int, ptraceKey
 	if err != nil {
 		return nil, err
 	}
+	r.hostPrograms.recordFile(program.Path, program.Path)
 	// A warning of the dynamic linker, which every task would have to repeat, arrives in place of the first status.
 	child, err := spawnProcess(program, []int{pair[1], pair[1], pair[1]}, spawnOptions{isTraced: true})
 	if closeAll(pair[1]); err != nil {

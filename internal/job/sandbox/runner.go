@@ -38,13 +38,14 @@ type Runner struct {
 	nullDevice    int
 	logFile       int
 
-	executor  Executor
-	programs  programRegistry
-	inputs    inputStore
-	workspace workspace
-	residents []*Resident
-	events    processEvents
-	pinning   pinning
+	executor     Executor
+	programs     programRegistry
+	hostPrograms hostProgramTracker
+	inputs       inputStore
+	workspace    workspace
+	residents    []*Resident
+	events       processEvents
+	pinning      pinning
 	// callerBuffer is reused by each caller.
 	callerBuffer []byte
 	// programCPUTime is that of all processes but the runner, as of the last task that ran one.
@@ -129,6 +130,7 @@ func (r *Runner) setUpJob(root *sandboxpb.Root) error {
 		return err
 	}
 	r.Environment, r.programs = newEnvironment(root, r.setup), programRegistry{root: root, isKnownByPath: map[string]bool{}}
+	r.hostPrograms = newHostProgramTracker(root)
 	r.executor = driver.NewExecutor(r)
 	if err := confineThread(r.setup, r.oomFile >= 0); err != nil {
 		return err
@@ -171,8 +173,7 @@ func (r *Runner) serveRequest() error {
 	if err != nil {
 		return err
 	}
-	reply.RunnerCpuNanoseconds, reply.ProgramCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_SELF)), int64(r.programCPUTime)
-	if err := r.replies.send(reply); err != nil {
+	if err := r.sendResult(reply); err != nil {
 		return err
 	}
 	return r.inputs.withdraw(request)

@@ -124,6 +124,8 @@ type Sandbox struct {
 	runsInit bool
 	// runner is nil after the memory limit killed it. The next task starts another.
 	runner *runnerHandle
+	// hostPrograms wait for TakeHostPrograms.
+	hostPrograms []HostProgram
 }
 
 // The subdirectories of Sandbox.directory.
@@ -258,6 +260,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	}
 	stopKill := context.AfterFunc(ctx, runner.kill)
 	result, err := runner.run(ctx, request, task)
+	if err == nil {
+		s.addHostPrograms(runner.lastReply)
+	}
 	if err == nil && s.wasKilledByMachine(result, killBaseline) {
 		err = errMachineOutOfMemory
 	}

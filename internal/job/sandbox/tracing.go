@@ -57,6 +57,9 @@ func (e *Execution) startTracing() {
 		e.err = errors.Join(e.err, e.events.installSignalFilter())
 		e.observer = e.executor.NewObserver()
 		e.tracer = trace.NewTracer(e.observer, ptraceKey)
+		if e.hostPrograms.root != nil {
+			e.tracer.InspectProgram = e.hostPrograms.recordExec
+		}
 		e.tracer.Intercept = func(process *trace.Suspension) bool { return e.executor.Intercept(e, process) }
 	}
 	if e.readObserver != nil {

@@ -184,8 +184,7 @@ func (s *workerServer) sendReply(reply *sandboxpb.Reply) error {
 			reply.Failure = failure
 		}
 	}
-	reply.RunnerCpuNanoseconds, reply.ProgramCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_SELF)), int64(s.programCPUTime)
-	return s.replies.send(reply)
+	return s.sendResult(reply)
 }
 
 // sumProcessCPUTime returns the CPU time of the live processes and of the children that those have reaped.

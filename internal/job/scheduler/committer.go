@@ -24,6 +24,10 @@ var batchCounter = counter.Get("result_batches")
 func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
 	defer r.timeline.recordShard("commit", int(batch.shard), time.Now(), len(batch.commits))
+	if err := r.recordHostPrograms(); err != nil {
+		r.stop(err)
+		return
+	}
 	err := r.commitWithFiles(stage, batch, func(batch *commitBatch) error {
 		return r.retryTransient(func() error {
 			if err := r.commitResults(stage, batch); err != nil {

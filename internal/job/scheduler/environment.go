@@ -50,6 +50,11 @@ func (r *runner) prepareEnvironment() (*jobpb.Record, error) {
 	if !hasSameFiles(retried) {
 		record.RetryOfId = ""
 	}
+	for _, earlier := range []*jobpb.Record{reused, retried} {
+		if hasSameFiles(earlier) {
+			r.post(func() { r.compareHostPrograms(earlier.HostPrograms) })
+		}
+	}
 	return record, nil
 }
 

@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"cmp"
+
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/publish"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -73,7 +75,7 @@ func (r *runner) commitInit(batch *commitBatch) {
 	if c.outcome == nil {
 		c.outcome = &jobpb.Outcome{Init: &jobpb.InitResult{Failure: c.task.failure}}
 	}
-	if err := r.recordInitResult(c.outcome.Init); err != nil {
+	if err := cmp.Or(r.recordHostPrograms(), r.recordInitResult(c.outcome.Init)); err != nil {
 		r.stop(err)
 		return
 	}

@@ -51,9 +51,10 @@ type runner struct {
 	// upstreamCounts has the counts of the stages before the current one.
 	upstreamCounts atomic.Pointer[[]stageCounts]
 	// initResult is nil until the record has one.
-	initResult atomic.Pointer[jobpb.InitResult]
-	ctx        context.Context
-	stop       context.CancelCauseFunc
+	initResult   atomic.Pointer[jobpb.InitResult]
+	hostPrograms hostProgramSet
+	ctx          context.Context
+	stop         context.CancelCauseFunc
 
 	// claimed and listed are closed when the claim has committed, and when the input count is known.
 	claimed, listed chan struct{}
@@ -101,6 +102,8 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 	if !claim.Progress.GetIsInputCountPartial() {
 		r.totalInputCount = claim.Progress.GetInputCount()
 	}
+	r.compareHostPrograms(claim.HostPrograms)
+	r.hostPrograms.recordedCount = len(claim.HostPrograms)
 	if claim.CancelRequested {
 		r.cancelTasks()
 	}
@@ -284,6 +287,7 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 		}
 		hasEnded := err != nil && transport.IsRefusing(node)
 		r.post(func() {
+			r.compareHostPrograms(response.GetHostPrograms())
 			if r.machine.handleResponse(node, session, response); hasEnded {
 				r.machine.getNode(node).handleProcessEnd()
 			}

@@ -14,9 +14,11 @@ import (
 )
 
 // cordonWest leaves one node for tasks, so that no second attempt runs.
-func (f *fixture) cordonWest() {
-	require.NoError(f, f.objects.Member.SetNodeCordon(f.Context(), f.cluster.GetNode("west-storage-1").Member.GetTransport().Self().ID, true))
-	for _, name := range []string{"east-gateway-1", "west-gateway-1", "west-storage-1"} {
+func (f *fixture) cordonWest() { f.setCordon("west-storage-1", true) }
+
+func (f *fixture) setCordon(nodeName string, isCordoned bool) {
+	require.NoError(f, f.objects.Member.SetNodeCordon(f.Context(), f.cluster.GetNode(nodeName).Member.GetTransport().Self().ID, isCordoned))
+	for _, name := range []string{"east-gateway-1", "west-gateway-1", nodeName} {
 		_, err := f.cluster.GetNode(name).Member.RefreshMap(f.Context())
 		require.NoError(f, err)
 	}

@@ -692,8 +692,10 @@ type Reply struct {
 	// The request's worker is still alive.
 	HasWorker bool `protobuf:"varint,57,opt,name=has_worker,json=hasWorker,proto3" json:"has_worker,omitempty"`
 	// The ends of a stderr of which the field stderr has less, as in package excerpt. A batch of filters has none.
-	StderrHead    []byte `protobuf:"bytes,500,opt,name=stderr_head,json=stderrHead,proto3" json:"stderr_head,omitempty"`
-	StderrTail    []byte `protobuf:"bytes,501,opt,name=stderr_tail,json=stderrTail,proto3" json:"stderr_tail,omitempty"`
+	StderrHead []byte `protobuf:"bytes,500,opt,name=stderr_head,json=stderrHead,proto3" json:"stderr_head,omitempty"`
+	StderrTail []byte `protobuf:"bytes,501,opt,name=stderr_tail,json=stderrTail,proto3" json:"stderr_tail,omitempty"`
+	// host_programs are new since the last reply.
+	HostPrograms  []*HostProgram `protobuf:"bytes,58,rep,name=host_programs,json=hostPrograms,proto3" json:"host_programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -889,6 +891,65 @@ func (x *Reply) GetStderrTail() []byte {
 	return nil
 }
 
+func (x *Reply) GetHostPrograms() []*HostProgram {
+	if x != nil {
+		return x.HostPrograms
+	}
+	return nil
+}
+
+type HostProgram struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          []byte                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Digest        uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HostProgram) Reset() {
+	*x = HostProgram{}
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HostProgram) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HostProgram) ProtoMessage() {}
+
+func (x *HostProgram) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HostProgram.ProtoReflect.Descriptor instead.
+func (*HostProgram) Descriptor() ([]byte, []int) {
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *HostProgram) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *HostProgram) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
 // FileReads has the ranges that a task has read of one file, each as its start and its end.
 type FileReads struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -906,7 +967,7 @@ type FileReads struct {
 
 func (x *FileReads) Reset() {
 	*x = FileReads{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +979,7 @@ func (x *FileReads) String() string {
 func (*FileReads) ProtoMessage() {}
 
 func (x *FileReads) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[7]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +992,7 @@ func (x *FileReads) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FileReads.ProtoReflect.Descriptor instead.
 func (*FileReads) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{7}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *FileReads) GetPath() []byte {
@@ -981,7 +1042,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[8]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1054,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[8]
+	mi := &file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1067,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{8}
+	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Failure) GetCode() string {
@@ -1099,7 +1160,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
-	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xbc\a\n" +
+	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xfe\a\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -1129,7 +1190,11 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\vstderr_head\x18\xf4\x03 \x01(\fR\n" +
 	"stderrHead\x12 \n" +
 	"\vstderr_tail\x18\xf5\x03 \x01(\fR\n" +
-	"stderrTail\"\x8e\x01\n" +
+	"stderrTail\x12@\n" +
+	"\rhost_programs\x18: \x03(\v2\x1b.mobula.sandbox.HostProgramR\fhostPrograms\"9\n" +
+	"\vHostProgram\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x8e\x01\n" +
 	"\tFileReads\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06tested\x18\x02 \x03(\x03R\x06tested\x12\x18\n" +
@@ -1155,33 +1220,35 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescGZIP() []byte {
 	return file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDescData
 }
 
-var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_job_sandbox_sandboxpb_sandbox_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_goTypes = []any{
-	(*Root)(nil),       // 0: mobula.sandbox.Root
-	(*Setup)(nil),      // 1: mobula.sandbox.Setup
-	(*Request)(nil),    // 2: mobula.sandbox.Request
-	(*FileSource)(nil), // 3: mobula.sandbox.FileSource
-	(*Shell)(nil),      // 4: mobula.sandbox.Shell
-	(*File)(nil),       // 5: mobula.sandbox.File
-	(*Reply)(nil),      // 6: mobula.sandbox.Reply
-	(*FileReads)(nil),  // 7: mobula.sandbox.FileReads
-	(*Failure)(nil),    // 8: mobula.sandbox.Failure
+	(*Root)(nil),        // 0: mobula.sandbox.Root
+	(*Setup)(nil),       // 1: mobula.sandbox.Setup
+	(*Request)(nil),     // 2: mobula.sandbox.Request
+	(*FileSource)(nil),  // 3: mobula.sandbox.FileSource
+	(*Shell)(nil),       // 4: mobula.sandbox.Shell
+	(*File)(nil),        // 5: mobula.sandbox.File
+	(*Reply)(nil),       // 6: mobula.sandbox.Reply
+	(*HostProgram)(nil), // 7: mobula.sandbox.HostProgram
+	(*FileReads)(nil),   // 8: mobula.sandbox.FileReads
+	(*Failure)(nil),     // 9: mobula.sandbox.Failure
 }
 var file_internal_job_sandbox_sandboxpb_sandbox_proto_depIdxs = []int32{
-	5, // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
-	4, // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
-	2, // 2: mobula.sandbox.Request.batch:type_name -> mobula.sandbox.Request
-	3, // 3: mobula.sandbox.Request.sources:type_name -> mobula.sandbox.FileSource
-	8, // 4: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
-	6, // 5: mobula.sandbox.Reply.batch:type_name -> mobula.sandbox.Reply
-	7, // 6: mobula.sandbox.Reply.reads:type_name -> mobula.sandbox.FileReads
-	7, // 7: mobula.sandbox.Reply.start_reads:type_name -> mobula.sandbox.FileReads
-	5, // 8: mobula.sandbox.Reply.files:type_name -> mobula.sandbox.File
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	5,  // 0: mobula.sandbox.Request.files:type_name -> mobula.sandbox.File
+	4,  // 1: mobula.sandbox.Request.shell:type_name -> mobula.sandbox.Shell
+	2,  // 2: mobula.sandbox.Request.batch:type_name -> mobula.sandbox.Request
+	3,  // 3: mobula.sandbox.Request.sources:type_name -> mobula.sandbox.FileSource
+	9,  // 4: mobula.sandbox.Reply.failure:type_name -> mobula.sandbox.Failure
+	6,  // 5: mobula.sandbox.Reply.batch:type_name -> mobula.sandbox.Reply
+	8,  // 6: mobula.sandbox.Reply.reads:type_name -> mobula.sandbox.FileReads
+	8,  // 7: mobula.sandbox.Reply.start_reads:type_name -> mobula.sandbox.FileReads
+	5,  // 8: mobula.sandbox.Reply.files:type_name -> mobula.sandbox.File
+	7,  // 9: mobula.sandbox.Reply.host_programs:type_name -> mobula.sandbox.HostProgram
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_sandbox_sandboxpb_sandbox_proto_init() }
@@ -1195,7 +1262,7 @@ func file_internal_job_sandbox_sandboxpb_sandbox_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc), len(file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -35,8 +35,23 @@ func (p Process) ReadName() string {
 
 // ReadExecutableName returns the base name of the binary, which for a script is its interpreter.
 func (p Process) ReadExecutableName() string {
-	target, _ := os.Readlink(p.threadDirectory + "/exe")
+	target, _ := os.Readlink(p.GetExecutablePath())
 	return path.Base(target)
+}
+
+// GetExecutablePath returns the path at which the tracer finds that binary.
+func (p Process) GetExecutablePath() string { return p.threadDirectory + "/exe" }
+
+// ReadDirectory returns the working directory.
+func (p Process) ReadDirectory() string {
+	target, _ := os.Readlink(p.threadDirectory + "/cwd")
+	return target
+}
+
+// ReadFirstArgument returns argv[0].
+func (p Process) ReadFirstArgument() string {
+	text, _ := os.ReadFile(p.threadDirectory + "/cmdline")
+	return unix.ByteSliceToString(text)
 }
 
 // ReadArguments returns the arguments after argv[0].

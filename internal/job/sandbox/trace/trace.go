@@ -49,6 +49,8 @@ type Tracer struct {
 	Syscalls SyscallObserver
 	// Intercept is optional, and follows Observer.InspectStart. If it returns true, the process stays stopped.
 	Intercept func(*Suspension) bool
+	// InspectProgram is optional, and gets the path that a process has passed to a successful execve.
+	InspectProgram func(process Process, path string)
 	// SyscallHook is optional, excludes Syscalls, and is set before Attach.
 	SyscallHook SyscallHook
 	// Err is set if a tracee could compute another result than without a tracer. The caller must then kill all of them.
@@ -165,6 +167,9 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 			delete(t.threads, formerID)
 		}
 		stopped.isInspected, stopped.hasThreads, stopped.continuation = false, false, nil
+		if t.InspectProgram != nil {
+			t.InspectProgram(newProcess(pid, threadID), stopped.readExecutedPath())
+		}
 		if t.observer.InspectStart(pid, newProcess(pid, threadID)); t.Syscalls != nil {
 			t.Syscalls.InspectExec(pid)
 		}

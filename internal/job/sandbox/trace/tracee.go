@@ -1,6 +1,8 @@
 package trace
 
 import (
+	"bytes"
+	"encoding/binary"
 	"io/fs"
 	"os"
 	"strconv"
@@ -69,6 +71,27 @@ func (t tracee) readWords(address uint64, count int) (_ []uint64, isReadable boo
 		}
 	}
 	return words, true
+}
+
+// readExecutedPath follows an execve. It returns the value of AT_EXECFN, or "" if the process is undumpable.
+func (t tracee) readExecutedPath() string {
+	const executedPathType, entryBytes = 31, 16
+	var address uint64
+	for entry := []byte(t.readProcFile("auxv")); len(entry) >= entryBytes; entry = entry[entryBytes:] {
+		if binary.NativeEndian.Uint64(entry) == executedPathType {
+			address = binary.NativeEndian.Uint64(entry[entryBytes/2:])
+		}
+	}
+	// A word of zeros follows the path on the stack.
+	var text []byte
+	for address != 0 && bytes.IndexByte(text, 0) < 0 {
+		words, isReadable := t.readWords(address+uint64(len(text)), 1)
+		if !isReadable {
+			return ""
+		}
+		text = binary.NativeEndian.AppendUint64(text, words[0])
+	}
+	return unix.ByteSliceToString(text)
 }
 
 func (t tracee) getProcPath(name string) string {
