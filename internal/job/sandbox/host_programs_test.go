@@ -33,7 +33,7 @@ func TestEachUsedProgramOfTheHostIsReported(t *testing.T) {
 	f := newFixture(t, Config{ToolDirectories: []string{tools}})
 	assets := []File{{Name: "script", Data: []byte("#!/usr/bin/perl\nsystem 'aligner';\n")}}
 	for command, expected := range map[string][]string{
-		"aligner":                              {"aligner", "sh"},
+		"aligner":                             {"aligner", "sh"},
 		"./script":                            {"aligner", "perl"},
 		"cd " + tools + "/bin; ../helper":     {tools + "/helper", "bash"},
 		"ln -s /bin/sleep link; ./link 0":     {"sleep"},

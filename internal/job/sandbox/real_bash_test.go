@@ -58,7 +58,7 @@ func TestForkedBashAndDelegatedProgramsEqualNewOnes(t *testing.T) {
 		`wc -c; perl -e 'print getppid == $ARGV[0]' $$`:                                   "wc",
 		`wc -c; ulimit -n 4; paste /dev/null /dev/null /dev/null || echo limited`:         "wc",
 		`wc -c; exec 5<<<five; cat /dev/fd/5; cat <&- 2>&1 || echo closed`:                "wc",
-		`wc -c; mkfifo f; cat f & sleep 0.01; kill $!; wait $! || echo $?`:                "bash",
+		`wc -c; mkfifo f; cat f & exec 3>f; kill $!; wait $! || echo $?`:                  "bash",
 		`wc -c; cmp -s /etc/hosts /etc/group || echo $?; awk 'BEGIN {exit 3}' || echo $?`: "wc",
 		`wc -c; mkdir b; echo 'echo own' >b/gzip; chmod +x b/gzip; PATH=b:$PATH zcat`:     "wc",
 	} {
