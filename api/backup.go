@@ -34,6 +34,8 @@ const (
 	BackupPartial = "partial"
 	// BackupOverLimit means that the retention has ended at MaxRetainedBytes.
 	BackupOverLimit = "over-limit"
+	// BackupDamaged means that some retained bytes have no intact copy on a live node.
+	BackupDamaged = "damaged"
 )
 
 // BackupStatus describes a backup that has been neither released nor replaced.

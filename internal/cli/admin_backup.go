@@ -128,7 +128,7 @@ func waitForRestoreCheck(in *invocation) (unreadableCount int64, err error) {
 
 // finishRestore fails unless every restored object is readable.
 func finishRestore(in *invocation, skipsSalvage bool) error {
-	fmt.Fprintln(in.stderr, "Checking that every restored object has its bytes. The check continues if this is interrupted.")
+	fmt.Fprintln(in.stderr, "Checking that every restored object has its bytes. The check continues if this is interrupted; see 'mobula admin status'.")
 	unreadableCount, err := waitForRestoreCheck(in)
 	if err != nil {
 		return fmt.Errorf("the metadata is restored, but its check has no result yet; see 'mobula admin status': %w", err)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
@@ -80,6 +81,23 @@ func TestBackupEndsAtItsLimitAndItsRestoreSaysSo(t *testing.T) {
 		f.waitUntil(func(c *assert.CollectT) { assert.NoError(c, f.client.DeleteObject(f.ctx, bucketName, key)) })
 	}
 	f.waitUntil(func(c *assert.CollectT) { assert.Zero(c, f.readRecoveryStatus(c).UnreadableCount) })
+	require.NoError(t, f.client.ReleaseBackup(f.ctx, backup.ID))
+	f.waitForHealth(api.HealthHealthy, "")
+}
+
+func TestDeletionOfALostObjectLeavesOnlyItsBackupDamaged(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{})
+	f.putObject("key", generateBytes(1, 1000))
+	backup, err := f.client.BackUpMetadata(f.ctx, t.TempDir())
+	require.NoError(t, err)
+	copies := f.getBlob("key").Copies
+	f.deleteAllObjects()
+	for _, stored := range copies {
+		require.NoError(t, f.GetNode(f.getNodeName(stored)).Store.DeleteCopies([]*blobpb.WriteID{stored.Id}))
+	}
+	hasCopies, err := maintenance.HasCopiesInSite(f.ctx, f.objects, 0, "west")
+	require.True(t, hasCopies, "the lost object would keep a site joining: %v", err)
+	f.waitForHealth(api.HealthDegraded, "lists deleted objects that have no intact copy")
 	require.NoError(t, f.client.ReleaseBackup(f.ctx, backup.ID))
 	f.waitForHealth(api.HealthHealthy, "")
 }

@@ -75,7 +75,7 @@ func (c *Checker) checkCopies(ctx context.Context, page []*metadatapb.BlobRecord
 	_ = forEachNode(batches, func(node rpc.NodeID, b batch) error {
 		var results []error
 		if c.Objects.Member.IsLive(node) {
-			ctx, cancel := withTransferTimeout(ctx, b.byteCount)
+			ctx, cancel := WithTransferTimeout(ctx, b.byteCount)
 			defer cancel()
 			results, _ = c.Objects.Blobs.CheckCopies(ctx, node, b.ids, c.Verify) // Without results, the copies are unreachable.
 		}
@@ -160,6 +160,11 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 	return nil
 }
 
+// formatOwner returns api.FsckProblem.Owner.
+func formatOwner(kind metadatapb.OwnerKind) string {
+	return strings.ToLower(strings.TrimPrefix(kind.String(), "OWNER_KIND_"))
+}
+
 func (c *Checker) recordProblems(record *metadatapb.BlobRecord, intactCount int, problems []*api.FsckProblem) error {
 	c.mutex.Lock()
 	c.summary.RecordCount++
@@ -171,7 +176,7 @@ func (c *Checker) recordProblems(record *metadatapb.BlobRecord, intactCount int,
 	c.mutex.Unlock()
 	for _, problem := range problems {
 		bucketName := cmp.Or(c.Objects.Member.GetMap().GetBucketByID(record.BucketId).GetName(), fmt.Sprintf("_deleted-%d", record.BucketId))
-		problem.URL, problem.Owner = "s3://"+bucketName+"/"+record.Key, strings.ToLower(strings.TrimPrefix(record.Kind.String(), "OWNER_KIND_"))
+		problem.URL, problem.Owner = "s3://"+bucketName+"/"+record.Key, formatOwner(record.Kind)
 		problem.VersionID, problem.UploadID, problem.PartNumber, problem.IntactCopyCount = record.VersionId, record.UploadId, record.PartNumber, intactCount
 		c.reportMutex.Lock()
 		err := c.Report(problem)

@@ -140,3 +140,24 @@ func TestRestoreWithoutABackupEndsAnInterruptedRollback(t *testing.T) {
 	_, err = f.objects.SetLock(f.ctx, f.bucket, hold)
 	require.NoError(t, err)
 }
+
+// A node that has installed the backup and crashed would undo these writes at its return.
+func TestInterruptedRollbackConfirmsNoWriteUntilEveryNodeHasAnswered(t *testing.T) {
+	const spareNode = "east-metadata-3"
+	f := newFixture(t, nodetest.Options{ShardCount: 1, ExtraMetadataSites: []string{"east"}}, maintenance.Config{Disabled: true})
+	fence := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_AddLockFence{AddLockFence: 1}}
+	require.NoError(t, f.objects.Metadata.ChangeRecovery(f.ctx, 0, fence))
+	_, err := f.client.PutObject(f.ctx, bucketName, "key", []byte("data"), client.PutOptions{})
+	require.ErrorContains(t, err, "admin restore --yes")
+	f.waitForHealth(api.HealthReadOnly, "rollback")
+
+	f.StopNode(spareNode)
+	f.waitUntil(func(c *assert.CollectT) {
+		plan, err := f.client.RestoreMetadata(f.ctx, api.ChangeRequest{})
+		require.NoError(c, err)
+		assert.Contains(c, strings.Join(plan.Problems, "; "), spareNode)
+	})
+	f.StartNode(spareNode)
+	f.restoreMetadata()
+	f.putObject("key", []byte("data"))
+}

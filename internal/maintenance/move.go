@@ -118,7 +118,7 @@ var CopiedBytes = counter.Get("repair_copied_bytes")
 func CopyToNode(ctx context.Context, objects *object.Service, stored *blobpb.Blob, added NewCopy) (*blobpb.Copy, error) {
 	ticket := objects.Metadata.OpenTicket(stored.Id.Shard)
 	defer ticket.Close()
-	ctx, cancel := withTransferTimeout(ctx, stored.Size)
+	ctx, cancel := WithTransferTimeout(ctx, stored.Size)
 	defer cancel()
 	source := stored
 	if added.Sources != nil {
@@ -134,7 +134,7 @@ func CopyToNode(ctx context.Context, objects *object.Service, stored *blobpb.Blo
 
 // removeSurplusCopy unlinks a copy once every byte of the kept ones has been verified.
 func (s *Service) removeSurplusCopy(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, next step) error {
-	ctx, cancel := withTransferTimeout(ctx, record.Blob.Size*int64(len(next.kept)))
+	ctx, cancel := WithTransferTimeout(ctx, record.Blob.Size*int64(len(next.kept)))
 	defer cancel()
 	for _, kept := range next.kept {
 		if !t.getHolder(kept).live {

@@ -41,8 +41,8 @@ type repairQueue struct {
 	repairs map[copyKey]*repair
 	// wake is notified of each added copy.
 	wake chan struct{}
-	// sourcelessCount counts the repairs with lacksSource.
-	sourcelessCount atomic.Int64
+	// These count the repairs with lacksSource: without and with isOnlyInBackup.
+	sourcelessCount, lostBackupCount atomic.Int64
 }
 
 type repair struct {
@@ -51,6 +51,8 @@ type repair struct {
 	isClaimed bool
 	// lacksSource is set if the last attempt found every other copy damaged, absent or on a dead node.
 	lacksSource bool
+	// isOnlyInBackup is that of the record at the last attempt.
+	isOnlyInBackup bool
 }
 
 // findOrAdd returns nil if the queue is full. The caller holds mutex.
@@ -110,12 +112,28 @@ func (q *repairQueue) finishRepair(id *blobpb.WriteID, size int64, err error) er
 
 // setLacksSource runs under the mutex.
 func (q *repairQueue) setLacksSource(r *repair, lacksSource bool) {
-	if lacksSource && !r.lacksSource {
-		q.sourcelessCount.Add(1)
-	} else if !lacksSource && r.lacksSource {
-		q.sourcelessCount.Add(-1)
-	}
+	q.countRepair(r, -1)
 	r.lacksSource = lacksSource
+	q.countRepair(r, 1)
+}
+
+func (q *repairQueue) countRepair(r *repair, delta int64) {
+	if r.lacksSource && r.isOnlyInBackup {
+		q.lostBackupCount.Add(delta)
+	} else if r.lacksSource {
+		q.sourcelessCount.Add(delta)
+	}
+}
+
+// recordOwner precedes each attempt.
+func (q *repairQueue) recordOwner(record *metadatapb.BlobRecord) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if r := q.repairs[makeCopyKey(record.Copy.Id)]; r != nil {
+		q.countRepair(r, -1)
+		r.isOnlyInBackup = record.Kind == metadatapb.OwnerKind_OWNER_KIND_BACKUP
+		q.countRepair(r, 1)
+	}
 }
 
 // hasFailed is also true for a copy that did not fit in the queue.
@@ -164,6 +182,7 @@ func (w *storageWorker) startRestoration(ctx context.Context, pool *transferPool
 }
 
 func (w *storageWorker) startClaimedRestoration(ctx context.Context, pool *transferPool, record *metadatapb.BlobRecord) error {
+	w.repairs.recordOwner(record)
 	// Without another source, the damaged copy may still have all its bytes. One attempt tells.
 	if !hasOtherLiveCopy(w.objects, record) && (!w.store.IsIndexed(record.Copy.Id) || w.repairs.hasFailed(record.Copy.Id)) {
 		_ = w.repairs.finishRepair(record.Copy.Id, 0, errNoSource)
@@ -214,7 +233,7 @@ func (w *storageWorker) repairQueuedCopies(ctx context.Context) error {
 // that ID while it is referenced; if it has been collected meanwhile, the new bytes are an orphan.
 // The damaged copy is one of the sources, so a blob is recovered if each chunk is intact somewhere.
 func (w *storageWorker) restoreCopy(ctx context.Context, record *metadatapb.BlobRecord) error {
-	transferContext, cancel := withTransferTimeout(ctx, record.Blob.Size)
+	transferContext, cancel := WithTransferTimeout(ctx, record.Blob.Size)
 	defer cancel()
 	err := w.objects.Blobs.Replicate(transferContext, w.self, record.Copy.Id, record.Blob)
 	if err == nil {

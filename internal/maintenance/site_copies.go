@@ -20,6 +20,9 @@ func HasCopiesInSite(ctx context.Context, objects *object.Service, shardID uint3
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	checker := &Checker{Objects: objects, Report: func(problem *api.FsckProblem) error {
+		if problem.Owner == formatOwner(metadatapb.OwnerKind_OWNER_KIND_BACKUP) && problem.IntactCopyCount == 0 {
+			return nil // No site can supply it, and no user can delete it.
+		}
 		if problem.Site == site && problem.Kind != api.ProblemColocated || problem.Kind == api.ProblemUnderreplicated {
 			return errCopyMissing
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -59,7 +60,10 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 		if status.ReconciledGenerationSum = w.reconciledGenerationSum.Load(); s.config.Disabled {
 			status.ReconciledGenerationSum = math.MaxUint64
 		}
-		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(w.repairs.countCopies())
+		// No request fails for a lost copy that only a backup lists, so nothing waits for its repair.
+		lostCount := w.repairs.lostBackupCount.Load()
+		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(max(int64(w.repairs.countCopies())-lostCount, 0))
+		status.HasLostBackupCopies = lostCount > 0 && format.GetActive() >= format.Version5
 		reachability.annotateStatus(status)
 		if duration, err := store.GetDiskFailure(); err != nil {
 			status.StoreProblem, status.StoreFailureMilliseconds = "storage disk failed ("+err.Error()+")", uint64(duration.Milliseconds())

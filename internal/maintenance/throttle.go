@@ -33,7 +33,8 @@ const (
 // minTransferRate is the rate in bytes per second below which a transfer or verification times out.
 const minTransferRate = 1 << 20
 
-func withTransferTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+// WithTransferTimeout bounds the transfer or verification of size bytes.
+func WithTransferTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, 3*object.RequestTimeout+time.Duration(size/minTransferRate)*time.Second)
 }
 

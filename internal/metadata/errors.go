@@ -52,7 +52,7 @@ var (
 var ErrLocksPending = rpc.Errorf(rpc.NotReady, "a write to a bucket with Object Lock has yet to execute")
 
 var errLocksFenced = rpc.Errorf(rpc.NotReady,
-	"buckets' settings, and the buckets that have Object Lock, are read-only during a rollback to a backup; "+
+	"buckets are read-only during a rollback to a backup; "+
 		"if it was interrupted, repeat it, or end it with 'mobula admin restore --yes'")
 
 var errorsByCode = map[metadatapb.Code]error{

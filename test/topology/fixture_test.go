@@ -42,12 +42,16 @@ type topologyFixture struct {
 }
 
 func newTopologyFixture(t *testing.T, options devcluster.Options) *topologyFixture {
+	options.NodeArguments = append(options.NodeArguments, "--no-tasks")
+	return newFixtureWithTasks(t, options)
+}
+
+func newFixtureWithTasks(t *testing.T, options devcluster.Options) *topologyFixture {
 	options.ShardCount = 2
 	const rebuildFlag = "--replica-rebuild-delay="
 	if !slices.ContainsFunc(options.NodeArguments, func(argument string) bool { return strings.HasPrefix(argument, rebuildFlag) }) {
 		options.NodeArguments = append(options.NodeArguments, rebuildFlag+shortRebuildDelay.String())
 	}
-	options.NodeArguments = append(options.NodeArguments, "--no-tasks")
 	f := &topologyFixture{Cluster: harness.StartCluster(t, options), t: t, confirmed: map[string][]byte{}}
 	require.NoError(t, f.East.CreateBucket(t.Context(), topologyBucket))
 	for _, size := range []int{0, 1, 4096, 4096, 4096, 4096, 4096, 4096, 1 << 20, 3<<20 + 1} {

@@ -436,6 +436,8 @@ type NodeStatus struct {
 	TasksStopped bool `protobuf:"varint,61,opt,name=tasks_stopped,json=tasksStopped,proto3" json:"tasks_stopped,omitempty"`
 	// The pending repairs whose last attempt found no intact source.
 	SourcelessRepairCount uint64 `protobuf:"varint,62,opt,name=sourceless_repair_count,json=sourcelessRepairCount,proto3" json:"sourceless_repair_count,omitempty"`
+	// The same holds for a copy that only a backup lists. Neither count includes it.
+	HasLostBackupCopies bool `protobuf:"varint,858,opt,name=has_lost_backup_copies,json=hasLostBackupCopies,proto3" json:"has_lost_backup_copies,omitempty"`
 	// The sum of the shards' recovery generations at the start of the last complete comparison.
 	ReconciledGenerationSum uint64 `protobuf:"varint,63,opt,name=reconciled_generation_sum,json=reconciledGenerationSum,proto3" json:"reconciled_generation_sum,omitempty"`
 	// The error of the store's disk while that fails, and for how long it has.
@@ -589,6 +591,13 @@ func (x *NodeStatus) GetSourcelessRepairCount() uint64 {
 		return x.SourcelessRepairCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetHasLostBackupCopies() bool {
+	if x != nil {
+		return x.HasLostBackupCopies
+	}
+	return false
 }
 
 func (x *NodeStatus) GetReconciledGenerationSum() uint64 {
@@ -1261,7 +1270,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\x12%\n" +
 	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\x12.\n" +
 	"\x13audit_start_unix_ms\x18\xbc\x05 \x01(\x03R\x10auditStartUnixMs\x124\n" +
-	"\x16audit_replaced_unix_ms\x18\xbd\x05 \x01(\x03R\x13auditReplacedUnixMs\"\x98\b\n" +
+	"\x16audit_replaced_unix_ms\x18\xbd\x05 \x01(\x03R\x13auditReplacedUnixMs\"\xce\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -1281,7 +1290,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"lacks_gawk\x18) \x01(\bR\tlacksGawk\x12#\n" +
 	"\rlacks_sandbox\x18< \x01(\bR\flacksSandbox\x12#\n" +
 	"\rtasks_stopped\x18= \x01(\bR\ftasksStopped\x126\n" +
-	"\x17sourceless_repair_count\x18> \x01(\x04R\x15sourcelessRepairCount\x12:\n" +
+	"\x17sourceless_repair_count\x18> \x01(\x04R\x15sourcelessRepairCount\x124\n" +
+	"\x16has_lost_backup_copies\x18\xda\x06 \x01(\bR\x13hasLostBackupCopies\x12:\n" +
 	"\x19reconciled_generation_sum\x18? \x01(\x04R\x17reconciledGenerationSum\x12#\n" +
 	"\rstore_problem\x18F \x01(\tR\fstoreProblem\x12<\n" +
 	"\x1astore_failure_milliseconds\x18G \x01(\x04R\x18storeFailureMilliseconds\x12A\n" +

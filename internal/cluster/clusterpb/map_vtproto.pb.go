@@ -216,6 +216,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostBackupCopies {
+		i--
+		if m.HasLostBackupCopies {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x35
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.LateTicksHaveEnded {
 		i--
 		if m.LateTicksHaveEnded {
@@ -1083,6 +1095,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShortPauseCount))
 	}
 	if m.LateTicksHaveEnded {
+		n += 3
+	}
+	if m.HasLostBackupCopies {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -2284,6 +2299,26 @@ func (m *NodeStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.LateTicksHaveEnded = bool(v != 0)
+		case 858:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostBackupCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostBackupCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4717,6 +4752,26 @@ func (m *NodeStatus) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.LateTicksHaveEnded = bool(v != 0)
+		case 858:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostBackupCopies", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostBackupCopies = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

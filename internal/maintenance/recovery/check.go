@@ -18,6 +18,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -141,6 +142,12 @@ func (c *shardChecker) relinkRecords(ctx context.Context, records []*metadatapb.
 		})
 	}
 	_ = relinks.Wait() // The errors are in failures.
+	if slices.ContainsFunc(failures, func(err error) bool { return rpc.GetCode(err) == rpc.NoSpace }) {
+		result.LacksSpace = format.GetActive() >= format.Version5
+		if err := c.deleteDuplicateCopies(ctx, liveNodes); err != nil {
+			c.logger.Debug("the duplicates among the kept copies were not deleted", "error", err)
+		}
+	}
 	for index, failure := range failures {
 		if failure == nil || errors.Is(failure, metadata.ErrBlobChanged) {
 			continue
@@ -184,15 +191,16 @@ func (c *shardChecker) findMovedCopies(ctx context.Context, nodes []rpc.NodeID,
 	listings, ctx := errgroup.WithContext(ctx)
 	listings.SetLimit(maxConcurrentListings)
 	for _, node := range nodes {
-		listings.Go(func() error { return c.visitKeptCopies(ctx, node, addCopy) })
+		listings.Go(func() error { return c.visitKeptCopies(ctx, node, c.shardID, c.shardID+1, addCopy) })
 	}
 	return moved, listings.Wait()
 }
 
-func (c *shardChecker) visitKeptCopies(ctx context.Context, node rpc.NodeID,
+// visitKeptCopies visits at least those of the shards in [firstShard, endShard).
+func (c *shardChecker) visitKeptCopies(ctx context.Context, node rpc.NodeID, firstShard, endShard uint32,
 	visit func(*blobpb.Blob, *blobpb.Label),
 ) error {
-	for after := (&blobpb.WriteID{Shard: c.shardID}); after != nil && after.Shard == c.shardID; {
+	for after := (&blobpb.WriteID{Shard: firstShard}); after != nil && after.Shard < endShard; {
 		ctx, cancel := context.WithTimeout(ctx, listingTimeout)
 		page, err := maintenance.ListKeptMethod.Call(ctx, c.objects.Member.GetTransport(), node, after)
 		if cancel(); err != nil {

@@ -2,7 +2,7 @@ package recovery
 
 // A restore continues from the newest running replica, unless the operator rolls a shard back to a backup. So only
 // a rollback can undo a lock that a running node knows, and it is refused then. The check that decides follows a fence
-// in each shard's log, which refuses new locks until the backup has replaced that log. The fence has no timeout, because
+// in each shard's log, which refuses new locks and writes until the backup has replaced that log. The fence has no timeout, because
 // an installed backup can supersede the other replicas at any later time. See journal/object-lock.md.
 
 import (
@@ -74,11 +74,14 @@ type lockFence struct {
 	sentShards, fencedShards []uint32
 }
 
-// fenceLocks tolerates a shard that does not answer, since only a cluster with Object Lock needs the fence.
-func (s *Service) fenceLocks(ctx context.Context, v topology.View, backup *api.Backup) *lockFence {
-	fence := &lockFence{id: rand.Uint64()}
-	fence.sentShards = slices.DeleteFunc(listNewerShards(v, backup),
-		func(shardID uint32) bool { return v.FindLeader(cluster.GetShardGroup(shardID)) == nil })
+// fenceLocks fences the shards that have a leader. It returns the fence also with an error.
+func (s *Service) fenceLocks(ctx context.Context, v topology.View) (fence *lockFence, failure error) {
+	fence = &lockFence{id: rand.Uint64()}
+	for shardID := range v.GetShardCount() {
+		if _, isLost := v.DescribeStop(cluster.GetShardGroup(shardID)); !isLost && v.FindLeader(cluster.GetShardGroup(shardID)) != nil {
+			fence.sentShards = append(fence.sentShards, shardID)
+		}
+	}
 	change := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_AddLockFence{AddLockFence: fence.id}}
 	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
@@ -89,9 +92,11 @@ func (s *Service) fenceLocks(ctx context.Context, v topology.View, backup *api.B
 		}
 		if err == nil {
 			fence.fencedShards = append(fence.fencedShards, shardID)
+		} else if !errors.Is(err, metadata.ErrLocksPending) {
+			failure = rpc.Errorf(rpc.NotReady, "shard %d has not stopped its writes for the rollback: %w", shardID, err)
 		}
 	}
-	return fence
+	return fence, failure
 }
 
 // checkCoverage fails if a shard of v can have added a lock since the check.
@@ -127,10 +132,14 @@ func (s *Service) planFenceRemoval(ctx context.Context, r *restoration) (silentH
 		}
 		if state, _ := s.objects.Metadata.GetRecoveryState(ctx, shardID); len(state.GetLockFences()) > 0 {
 			r.lockFences[shardID] = state.LockFences
-			// A host that does not answer may have installed the backup.
-			silentHosts = append(silentHosts, r.ListSilentHosts(group)...)
 			topology.AppendFormatted(&r.plan.Actions, "end the interrupted rollback of %s; no rollback may be running",
 				topology.FormatGroup(group))
+		}
+	}
+	// A node that does not answer may have installed the backup, also if its replicas have since been rebuilt elsewhere.
+	for _, node := range r.ListNodes(clusterpb.Role_ROLE_METADATA) {
+		if len(r.lockFences) > 0 && node.State != clusterpb.NodeState_NODE_STATE_REMOVED && r.Reports[rpc.NodeID(node.Id)] == nil {
+			silentHosts = append(silentHosts, node.Name)
 		}
 	}
 	return silentHosts

@@ -116,6 +116,8 @@ type restoration struct {
 	uploads []api.BackupGroup
 	// isRollback is set if groups that serve return to the backup too.
 	isRollback bool
+	// fence is that of this rollback.
+	fence *lockFence
 	// lockFences has the fences to remove from each shard.
 	lockFences map[uint32][]uint64
 }
@@ -297,14 +299,16 @@ func (s *Service) endJobsOfOtherShards(ctx context.Context, r *restoration) {
 // suspendGroups returns the final state of the groups that r replaces, and the latest map that a gateway then knows.
 func (s *Service) suspendGroups(ctx context.Context, r *restoration, backup *api.Backup,
 ) (v topology.View, knownMap *cluster.Map, err error) {
-	var fence *lockFence
 	if r.isRollback {
-		fence = s.fenceLocks(ctx, r.View, backup)
+		r.fence, err = s.fenceLocks(ctx, r.View)
 		defer func() {
 			if err != nil {
-				err = errors.Join(err, s.removeLockFence(ctx, fence.id, fence.sentShards...))
+				err = errors.Join(err, s.removeLockFence(ctx, r.fence.id, r.fence.sentShards...))
 			}
 		}()
+		if err != nil {
+			return v, nil, err
+		}
 		// Another gateway may just have enabled Object Lock. Without a control group, the gateways offer their maps.
 		if _, isLost := r.DescribeStop(cluster.ControlGroup); !isLost && r.FindLeader(cluster.ControlGroup) != nil {
 			stepCtx, cancel := object.WithStepTimeout(ctx)
@@ -320,7 +324,7 @@ func (s *Service) suspendGroups(ctx context.Context, r *restoration, backup *api
 	s.endJobsOfOtherShards(ctx, r)
 	v = topology.ReadView(ctx, s.member, r.Map, r.groups)
 	if knownMap = s.member.CollectKnownMap(ctx); r.isRollback {
-		err = fence.checkCoverage(v, knownMap, backup)
+		err = r.fence.checkCoverage(v, knownMap, backup)
 	}
 	return v, knownMap, err
 }
@@ -344,6 +348,47 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 	}
 	amendment.Known, amendment.NeedsSalvage = r.MergeKnownRows(knownMap), true
 	amendment.KeepsLaterBuckets = len(r.uploads) < len(r.ListGroups())
+	groups := r.groups
+	if r.isRollback && r.FindLeader(cluster.ControlGroup) != nil {
+		// The control group has no fence, so the shards keep theirs until it has been replaced for good.
+		err = s.replaceGroups(ctx, r, v, groups[:1], backup, amendment)
+		if rpc.GetCode(err) == rpc.Conflict { // The node has not received the backup, so this attempt has changed no group.
+			return errors.Join(err, s.removeLockFence(ctx, r.fence.id, r.fence.sentShards...))
+		}
+		if groups = groups[1:]; err == nil {
+			v = topology.ReadView(ctx, s.member, r.Map, groups)
+		}
+	}
+	if err == nil {
+		err = s.replaceGroups(ctx, r, v, groups, backup, amendment)
+	}
+	if err != nil && r.isRollback {
+		return rpc.Errorf(rpc.Conflict, "the rollback was interrupted, and some groups may have returned to the backup; %s: %v", interruptedRollbackAdvice, err)
+	} else if err != nil {
+		return err
+	}
+	clusterMap, err := s.member.RefreshMap(ctx)
+	if err != nil {
+		return err
+	}
+	if clusterMap, err = s.administrator.RestartSiteJoin(ctx, clusterMap); err != nil {
+		topology.AppendFormatted(&r.plan.Warnings, "site %q may lack copies until 'mobula admin fsck' is clean: %v",
+			clusterMap.GetLastJoiningSite(), err)
+	}
+	// A restored shard has lost the later fences. The controller repeats them, and an error would make the client repeat
+	// the restore.
+	if err := topology.FenceShards(ctx, s.objects.Metadata, clusterMap); err != nil {
+		topology.AppendFormatted(&r.plan.Warnings,
+			"writes resume once the restored groups have been copied to their other replicas: %v", err)
+	}
+	r.plan.StoppedGroups = s.listStoppedGroups(ctx, r.groups)
+	return nil
+}
+
+// replaceGroups starts a new epoch in each of groups, which v has suspended.
+func (s *Service) replaceGroups(ctx context.Context, r *restoration, v topology.View, groups []consensus.GroupID, backup *api.Backup,
+	amendment *clusterpb.BackupAmendment,
+) error {
 	amendmentCommand, err := cluster.EncodeAmendmentCommand(amendment)
 	if err != nil {
 		return err
@@ -353,7 +398,7 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 		return err
 	}
 	var promotions errgroup.Group
-	for _, group := range r.groups {
+	for _, group := range groups {
 		promotions.Go(func() error {
 			source, highestTerm, err := chooseRestoreSource(v, group)
 			if err != nil {
@@ -380,25 +425,7 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 	if err := promotions.Wait(); err != nil {
 		return err
 	}
-	if err := s.waitForNewEpochs(ctx, v, r.groups); err != nil {
-		return err
-	}
-	clusterMap, err := s.member.RefreshMap(ctx)
-	if err != nil {
-		return err
-	}
-	if clusterMap, err = s.administrator.RestartSiteJoin(ctx, clusterMap); err != nil {
-		topology.AppendFormatted(&r.plan.Warnings, "site %q may lack copies until 'mobula admin fsck' is clean: %v",
-			clusterMap.GetLastJoiningSite(), err)
-	}
-	// A restored shard has lost the later fences. The controller repeats them, and an error would make the client repeat
-	// the restore.
-	if err := topology.FenceShards(ctx, s.objects.Metadata, clusterMap); err != nil {
-		topology.AppendFormatted(&r.plan.Warnings,
-			"writes resume once the restored groups have been copied to their other replicas: %v", err)
-	}
-	r.plan.StoppedGroups = s.listStoppedGroups(ctx, r.groups)
-	return nil
+	return s.waitForNewEpochs(ctx, v, groups)
 }
 
 // listStoppedGroups names the groups, other than restored, that do not serve.
@@ -416,15 +443,21 @@ func (s *Service) listStoppedGroups(ctx context.Context, restored []consensus.Gr
 	return names
 }
 
-// waitForNewEpochs returns once each group has a leader in a later generation than in previous.
+// waitForNewEpochs returns once each group has a leader in a later generation than in previous. A second replica must
+// know of it, if one answers, because the others would otherwise resume after a crash of that leader.
 func (s *Service) waitForNewEpochs(ctx context.Context, previous topology.View, groups []consensus.GroupID) error {
 	for {
 		v := topology.ReadView(ctx, s.member, previous.Map, nil)
 		index := slices.IndexFunc(groups, func(group consensus.GroupID) bool {
 			_, highestTerm, _ := chooseRestoreSource(previous, group) // The promotion has checked the error.
 			previousGeneration, _ := consensus.SplitTerm(highestTerm)
-			generation, _ := consensus.SplitTerm(v.FindLeader(group).GetTerm())
-			return generation <= previousGeneration
+			isEarlier := func(replica topology.Replica) bool {
+				generation, _ := consensus.SplitTerm(replica.Term)
+				return generation <= previousGeneration
+			}
+			leader, replicas := v.FindLeader(group), v.ListReplicas(group)
+			requiredCount := min(len(replicas), 2)
+			return leader == nil || isEarlier(topology.Replica{ReplicaReport: leader}) || len(slices.DeleteFunc(replicas, isEarlier)) < requiredCount
 		})
 		if index < 0 {
 			return nil

@@ -231,10 +231,13 @@ func (s *Service) FinishSalvage(ctx context.Context) error {
 
 func (s *Service) waitForCheck(ctx context.Context) error {
 	for deadline := time.Now().Add(object.RequestTimeout); ; wait.Pause(ctx, pollInterval) {
-		status, err := s.readStatus(ctx)
-		switch {
-		case err != nil || !status.Checking && status.UnreadableCount == 0:
+		states, err := readStates(ctx, s.objects.Metadata)
+		if err != nil {
 			return err
+		}
+		switch status := s.summarizeStates(states); {
+		case !status.Checking && status.UnreadableCount == 0:
+			return nil
 		case time.Now().Before(deadline):
 		case status.Checking:
 			return rpc.Errorf(rpc.NotReady, "the restored records are being checked, and may need the kept copies")

@@ -9,11 +9,15 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // statusTimeout bounds the time that the shards' states add to a status.
 const statusTimeout = 2 * time.Second
+
+const interruptedRollbackAdvice = "repeat 'mobula admin restore DIRECTORY --accept-data-loss --yes', or end it with 'mobula admin restore --yes'"
 
 // backupTotal is the sum of one backup's rows in the shards.
 type backupTotal struct {
@@ -65,19 +69,22 @@ func (t *backupTotal) getState(shardCount int) string {
 	return api.BackupComplete
 }
 
-func (s *Service) readStatus(ctx context.Context) (*api.RecoveryStatus, error) {
-	states, err := readStates(ctx, s.objects.Metadata)
-	if err != nil {
-		return nil, err
-	}
+func (s *Service) summarizeStates(states []*metadatapb.RecoveryState) *api.RecoveryStatus {
 	clusterMap := s.member.GetMap()
 	status := &api.RecoveryStatus{
 		Backups: []api.BackupStatus{}, SalvagePending: clusterMap.IsSalvagePending(),
 		SuspendedKeyCount: len(clusterMap.ListSuspendedKeys()),
 	}
+	hasLostCopies := slices.ContainsFunc(clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE), func(node *clusterpb.Node) bool {
+		return s.member.IsStoreLive(rpc.NodeID(node.Id)) && s.member.GetNodeStatus(rpc.NodeID(node.Id)).GetHasLostBackupCopies()
+	})
 	for _, total := range sumBackups(states) {
+		state := total.getState(len(states))
+		if state == api.BackupComplete && hasLostCopies && total.RetainedCount > 0 {
+			state = api.BackupDamaged
+		}
 		status.Backups = append(status.Backups, api.BackupStatus{
-			ID: formatBackupID(total.Id), Time: time.UnixMilli(total.UnixMs).UTC(), State: total.getState(len(states)),
+			ID: formatBackupID(total.Id), Time: time.UnixMilli(total.UnixMs).UTC(), State: state,
 			RetainedCount: total.RetainedCount, RetainedBytes: total.RetainedBytes, MaxRetainedBytes: total.LimitBytes,
 		})
 	}
@@ -86,7 +93,7 @@ func (s *Service) readStatus(ctx context.Context) (*api.RecoveryStatus, error) {
 		status.UnreadableCount += state.Check.GetUnreadableCount()
 		status.UnderreplicatedCount += state.Check.GetUnderreplicatedCount()
 	}
-	return status, nil
+	return status
 }
 
 // GetClusterStatus adds the backups and the check of a restore to the status of the topology.
@@ -98,12 +105,22 @@ func (s *Service) GetClusterStatus(ctx context.Context) *api.ClusterStatus {
 	}
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	recovery, err := s.readStatus(ctx)
+	states, err := readStates(ctx, s.objects.Metadata)
 	if err != nil {
 		addDegradation(status, "the shards' backups and restores could not be read: "+err.Error())
 		return status
 	}
+	recovery := s.summarizeStates(states)
 	status.Recovery = recovery
+	if slices.ContainsFunc(states, func(state *metadatapb.RecoveryState) bool { return len(state.LockFences) > 0 }) {
+		problem := "a rollback has stopped the writes; if it was interrupted, " + interruptedRollbackAdvice
+		if status.Problems = slices.Insert(status.Problems, 0, problem); status.Health != api.HealthUnavailable {
+			status.Health = api.HealthReadOnly
+		}
+	}
+	if slices.ContainsFunc(states, func(state *metadatapb.RecoveryState) bool { return state.Check.GetLacksSpace() }) {
+		addDegradation(status, "restored objects are unreadable until a storage node has free space for their moved copies; add one")
+	}
 	if recovery.Checking || recovery.UnderreplicatedCount > 0 {
 		status.TwoSiteDurability = false
 	}
@@ -121,6 +138,8 @@ func (s *Service) GetClusterStatus(ctx context.Context) *api.ClusterStatus {
 	for _, backup := range recovery.Backups {
 		if backup.State == api.BackupOverLimit {
 			addDegradation(status, fmt.Sprintf("backup %s has exceeded its limit of retained bytes, and is no longer complete; take a new one", backup.ID))
+		} else if backup.State == api.BackupDamaged {
+			addDegradation(status, fmt.Sprintf("backup %s lists deleted objects that have no intact copy on a live node; take a new one", backup.ID))
 		}
 	}
 	return status

@@ -12,6 +12,12 @@ import (
 // maxListedNames bounds the names in one line of a status.
 const maxListedNames = 4
 
+// A site is nearly full if its free space is below both 1/fullSiteDivisor of its capacity and the largest PUT.
+const (
+	fullSiteDivisor = 50
+	maxPutBytes     = 5 << 30
+)
+
 // fullReplicaCount includes the witness.
 const fullReplicaCount = 2*cluster.VotersPerDataSite + 1
 
@@ -70,6 +76,8 @@ func evaluateHealth(status *api.ClusterStatus, storageShortages ...string) {
 			readOnly.add("no live storage node in site", site.Name)
 		case !site.Witness && site.FreeBytes == 0:
 			readOnly.add("no free space on a live storage node in site", site.Name)
+		case !site.Witness && site.FreeBytes < min(site.CapacityBytes/fullSiteDivisor, maxPutBytes):
+			degraded.add("large writes lack free space in site", site.Name)
 		}
 	}
 	findSingleCopyProblems(status, &degraded)

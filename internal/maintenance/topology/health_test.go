@@ -53,3 +53,9 @@ func TestHealthNeedsFiveVotersInEachGroup(t *testing.T) {
 		require.Equal(t, expected, status.Health, status.Problems)
 	}
 }
+
+func TestNearlyFullSiteIsNotHealthy(t *testing.T) {
+	status := &api.ClusterStatus{Sites: []api.SiteStatus{{Reachable: true, CapacityBytes: 1 << 40, FreeBytes: 1 << 20}}}
+	evaluateHealth(status)
+	require.Equal(t, api.HealthDegraded, status.Health)
+}

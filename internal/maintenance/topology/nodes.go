@@ -26,6 +26,8 @@ type departure struct {
 	id         rpc.NodeID
 	isLive     bool
 	references maintenance.References
+	// otherByteCount is what other nodes of the site have yet to move to the same targets. Only a drain sets it.
+	otherByteCount int64
 	// change moves the node's replicas, except for strandedCount, which no other node of its site can take.
 	change        *clusterpb.TopologyChange
 	strandedCount int
@@ -100,8 +102,36 @@ func (a *Administrator) listShortages(d *departure) (shortages []string) {
 	if uint64(d.plan.ByteCount) > d.plan.FreeBytes {
 		AppendFormatted(&shortages, "the node's %s do not fit into the %s that are free on the other nodes of site %q",
 			humanize.IBytes(uint64(d.plan.ByteCount)), humanize.IBytes(d.plan.FreeBytes), d.node.Site)
+	} else if uint64(d.plan.ByteCount+d.otherByteCount) > d.plan.FreeBytes {
+		AppendFormatted(&shortages, "the node's %s and the %s of the nodes that are already leaving do not fit into the %s that are free on the other nodes of site %q",
+			humanize.IBytes(uint64(d.plan.ByteCount)), humanize.IBytes(uint64(d.otherByteCount)), humanize.IBytes(d.plan.FreeBytes), d.node.Site)
 	}
 	return shortages
+}
+
+// countOtherLeavingBytes scans the copies of the site's other draining nodes, unless all that they store would fit.
+func (a *Administrator) countOtherLeavingBytes(ctx context.Context, d *departure) (byteCount int64, err error) {
+	leaving := listStorageNodes(d.Map, func(node *clusterpb.Node) bool {
+		return node.Site == d.node.Site && node.Id != d.node.Id && node.State == clusterpb.NodeState_NODE_STATE_DRAINING
+	})
+	var maxByteCount uint64
+	for _, id := range leaving {
+		if !a.member.IsStoreLive(id) {
+			maxByteCount += d.plan.FreeBytes // Its usage is unknown.
+		}
+		maxByteCount += a.member.GetNodeStatus(id).GetStoredBytes()
+	}
+	if !d.node.HasRole(clusterpb.Role_ROLE_STORAGE) || uint64(d.plan.ByteCount)+maxByteCount < d.plan.FreeBytes {
+		return 0, nil
+	}
+	for _, id := range leaving {
+		references, err := maintenance.CountReferences(ctx, a.objects, id, 0)
+		if err != nil {
+			return 0, err
+		}
+		byteCount += references.ByteCount
+	}
+	return byteCount, nil
 }
 
 func (d *departure) describeMoves() {
@@ -126,6 +156,9 @@ func (a *Administrator) DrainNode(ctx context.Context, name string, request *api
 	}
 	AppendFormatted(&d.plan.Actions, "place no new copy or replica on %s", name)
 	d.describeMoves()
+	if d.otherByteCount, err = a.countOtherLeavingBytes(ctx, d); err != nil {
+		return nil, err
+	}
 	if shortages := a.listShortages(d); request.Force {
 		d.plan.Warnings = append(d.plan.Warnings, shortages...)
 	} else {

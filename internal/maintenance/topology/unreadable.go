@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -100,7 +101,7 @@ func (a *Administrator) continueScan(ctx context.Context, scan *copyScan, key sc
 		hasUnreadable := false
 		for _, record := range records {
 			cursor.after = record.Copy.Id
-			if slices.ContainsFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return a.member.IsStoreLive(rpc.NodeID(stored.Node)) }) {
+			if record.Kind == metadatapb.OwnerKind_OWNER_KIND_BACKUP || slices.ContainsFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return a.member.IsStoreLive(rpc.NodeID(stored.Node)) }) {
 				continue
 			}
 			// A blob with several suspect holders counts at the first of them.

@@ -37,7 +37,8 @@ type RecoveryState struct {
 	RestoreCount uint64 `protobuf:"varint,4,opt,name=restore_count,json=restoreCount,proto3" json:"restore_count,omitempty"`
 	// Set in answers only: the staged writes that a restore has left undecided.
 	RestoredWrites []*RestoredWrite `protobuf:"bytes,5,rep,name=restored_writes,json=restoredWrites,proto3" json:"restored_writes,omitempty"`
-	// The IDs of the rollbacks that have begun and not ended. While there is one, the shard adds no lock.
+	// The IDs of the rollbacks that have begun and not ended. While there is one, the shard changes no bucket's
+	// content. Before format version 5, it only adds no lock.
 	LockFences []uint64 `protobuf:"fixed64,6,rep,packed,name=lock_fences,json=lockFences,proto3" json:"lock_fences,omitempty"`
 	// The index at which this shard was last restored. The entries that followed it before the restore are lost.
 	RestoredIndex uint64 `protobuf:"varint,7,opt,name=restored_index,json=restoredIndex,proto3" json:"restored_index,omitempty"`
@@ -355,8 +356,10 @@ type RestoreCheck struct {
 	UnreadableCount int64 `protobuf:"varint,3,opt,name=unreadable_count,json=unreadableCount,proto3" json:"unreadable_count,omitempty"`
 	// Those whose record names no copy in some data site.
 	UnderreplicatedCount int64 `protobuf:"varint,4,opt,name=underreplicated_count,json=underreplicatedCount,proto3" json:"underreplicated_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Since format version 5: no node had space to link some moved copy.
+	LacksSpace    bool `protobuf:"varint,5,opt,name=lacks_space,json=lacksSpace,proto3" json:"lacks_space,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreCheck) Reset() {
@@ -415,6 +418,13 @@ func (x *RestoreCheck) GetUnderreplicatedCount() int64 {
 		return x.UnderreplicatedCount
 	}
 	return 0
+}
+
+func (x *RestoreCheck) GetLacksSpace() bool {
+	if x != nil {
+		return x.LacksSpace
+	}
+	return false
 }
 
 type RecoveryChange struct {
@@ -687,13 +697,15 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\x12fenced_generations\x18o \x03(\v2..mobula.metadata.Backup.FencedGenerationsEntryR\x11fencedGenerations\x1aD\n" +
 	"\x16FencedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa5\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +
 	"\fRestoreCheck\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1d\n" +
 	"\n" +
 	"is_scanned\x18\x02 \x01(\bR\tisScanned\x12)\n" +
 	"\x10unreadable_count\x18\x03 \x01(\x03R\x0funreadableCount\x123\n" +
-	"\x15underreplicated_count\x18\x04 \x01(\x03R\x14underreplicatedCount\"\xdd\x04\n" +
+	"\x15underreplicated_count\x18\x04 \x01(\x03R\x14underreplicatedCount\x12\x1f\n" +
+	"\vlacks_space\x18\x05 \x01(\bR\n" +
+	"lacksSpace\"\xdd\x04\n" +
 	"\x0eRecoveryChange\x12<\n" +
 	"\fbegin_backup\x18\x01 \x01(\v2\x17.mobula.metadata.BackupH\x00R\vbeginBackup\x12C\n" +
 	"\x10set_backup_index\x18\x02 \x01(\v2\x17.mobula.metadata.BackupH\x00R\x0esetBackupIndex\x12%\n" +

@@ -57,7 +57,7 @@ func (m *Machine) applyMutation(commandWriter uint64, isWriterRefused bool, enco
 	if m.isPlacementFenced(mutation) {
 		return newOutcome(metadatapb.Code_CODE_STALE_PLACEMENT)
 	}
-	if mayAddLock(mutation) && len(m.getRecovery(false).LockFences) > 0 {
+	if m.isFencedByRollback(mutation) {
 		return newOutcome(metadatapb.Code_CODE_LOCKS_FENCED)
 	}
 	if m.isLate(mutation) {

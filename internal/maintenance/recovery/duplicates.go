@@ -1,0 +1,54 @@
+package recovery
+
+// A relink or a repair after a restore makes a copy that the site already has as a kept one. On full nodes those
+// duplicates would take the space that the remaining relinks need, which in turn keep the kept copies from being deleted.
+
+import (
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// deleteDuplicateCopies covers all shards, since they share the nodes' space.
+func (c *shardChecker) deleteDuplicateCopies(ctx context.Context, nodes []rpc.NodeID) error {
+	var listings errgroup.Group
+	listings.SetLimit(maxConcurrentListings)
+	for _, node := range nodes {
+		listings.Go(func() error {
+			return c.visitKeptCopies(ctx, node, 0, c.objects.Metadata.GetShardCount(), func(kept *blobpb.Blob, label *blobpb.Label) {
+				ctx, cancel := maintenance.WithTransferTimeout(ctx, kept.Size)
+				defer cancel()
+				if c.isDuplicate(ctx, kept, label) {
+					_ = c.objects.Blobs.DeleteCopies(ctx, node, []*blobpb.WriteID{kept.Id}) // The next check tries again.
+				}
+			})
+		})
+	}
+	return listings.Wait()
+}
+
+// isDuplicate reports whether kept is a copy of a current version whose record names another copy in the same site,
+// and that one has been read in full.
+func (c *shardChecker) isDuplicate(ctx context.Context, kept *blobpb.Blob, label *blobpb.Label) bool {
+	clusterMap := c.objects.Member.GetMap()
+	bucket := clusterMap.GetBucket(label.Bucket)
+	if bucket == nil || label.Version == nil {
+		return false
+	}
+	current, err := findContent(ctx, c.objects, bucket, label.Key, kept)
+	if err != nil || current == nil || !blobpb.IsSameWrite(current.Blob.Id, label.Version) ||
+		slices.ContainsFunc(current.Blob.Copies, func(named *blobpb.Copy) bool { return blobpb.IsSameWrite(named.Id, kept.Id) }) {
+		return false
+	}
+	named := findCopyInSite(clusterMap, current.Blob, clusterMap.GetNode(rpc.NodeID(kept.Copies[0].Node)).GetSite())
+	if named == nil || !clusterMap.AcceptsCopies(rpc.NodeID(named.Node)) {
+		return false
+	}
+	results, err := c.objects.Blobs.CheckCopies(ctx, rpc.NodeID(named.Node), []*blobpb.WriteID{named.Id}, true)
+	return err == nil && results[0] == nil
+}
