@@ -54,7 +54,8 @@ func getChunksPath(backupID string, group uint32) string {
 
 // BackupOptions are those of CreateBackup.
 type BackupOptions struct {
-	// MaxRetainedBytes bounds the deleted bytes that the cluster retains. The default is a quarter of the free space.
+	// MaxRetainedBytes bounds the deleted bytes that the cluster retains. By default the retention ends only
+	// once it exceeds a quarter of the present free space, and less than that is free.
 	MaxRetainedBytes *int64
 }
 

@@ -33,7 +33,7 @@ func newAdminBackupCommand() *cobra.Command {
 		"'mobula admin release-backup' releases it, or the deleted bytes exceed --max-retained."
 	var options client.BackupOptions
 	command.Flags().Func("max-retained",
-		"retain at most this `size` of deleted bytes (default: a quarter of the free space)",
+		"retain at most this `size` of deleted bytes (default: until a quarter of the present free space is left)",
 		func(text string) error {
 			options.MaxRetainedBytes = new(int64)
 			return newSizeParser(options.MaxRetainedBytes)(text)

@@ -66,6 +66,7 @@ func (w *Writer) newObject(stored *blobpb.Blob, attributes *metadatapb.Attribute
 // CommitObject makes the bytes durable in both sites and makes them the key's current version.
 // For the first attempt of a small unconditional write the two steps run in parallel.
 func (w *Writer) CommitObject(attributes *metadatapb.Attributes, condition *metadatapb.Condition) (object *metadatapb.Object, err error) {
+	w.copies.attributes = attributes
 	isFirstAttempt := w.copies.proposed == nil && !invocation.GetAttempt(w.ctx).IsRetry()
 	// A pending record could not be renamed.
 	if condition == nil && isFirstAttempt && w.copies.destination.Bucket.Id == w.copies.bucket.Id {

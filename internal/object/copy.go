@@ -69,6 +69,7 @@ func (s *Service) CopyObject(ctx context.Context, request CopyRequest) (*metadat
 func (s *Service) copyVersion(ctx context.Context, request CopyRequest, source *metadatapb.Object, attributes *metadatapb.Attributes) (*metadatapb.Object, error) {
 	copies := s.openCopySet(request.Bucket, request.Key, request.Destination)
 	defer copies.close()
+	copies.attributes = attributes
 	copies.announceVersion(request.AnnounceVersion)
 	stored, err := copies.duplicateBlob(ctx, source.Blob)
 	if err != nil {

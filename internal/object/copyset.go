@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/retry"
@@ -25,6 +26,9 @@ const placementTimeout = 3 * time.Second
 // maxAcknowledgementAge is how long a copy counts as durable while a write waits for its other copies.
 const maxAcknowledgementAge = 2 * time.Second
 
+// maxLabelBytes leaves room, within a store's limit of 2,047, for the fields that are added later.
+const maxLabelBytes = 2032
+
 // copySet tracks the copies of one new blob, all named by one ticket.
 type copySet struct {
 	service *Service
@@ -35,6 +39,8 @@ type copySet struct {
 	destination Destination
 	// part is set for a part of a multipart upload.
 	part blob.Part
+	// attributes, unless nil, are those of the new version.
+	attributes *metadatapb.Attributes
 	// label is set by getLabel.
 	label []byte
 	// attempted nodes were sent bytes, durable ones have acknowledged them,
@@ -80,6 +86,10 @@ func (c *copySet) getLabel() []byte {
 		label := blobpb.Label{Version: c.ticket.ID, UnixMs: wallclock.Now().UnixMilli(), UploadId: c.part.UploadID, PartNumber: c.part.Number}
 		if !cluster.IsIntermediateBucket(c.destination.Bucket.Id) {
 			label.Bucket, label.Key = c.destination.Bucket.Name, c.destination.Key
+		}
+		kept := metadatapb.Attributes{Headers: c.attributes.GetHeaders(), Tags: c.attributes.GetTags()}
+		if size := kept.SizeVT(); size > 0 && label.SizeVT()+size <= maxLabelBytes && format.GetActive() >= format.Version5 {
+			label.Attributes, _ = kept.MarshalVT() // Encoding cannot fail.
 		}
 		c.label, _ = label.MarshalVT() // Encoding cannot fail.
 	}

@@ -112,6 +112,7 @@ func (s *Service) completeParts(ctx context.Context, request CompleteRequest, pa
 	}
 	copies := s.openCopySet(request.Bucket, request.Key, Destination{})
 	defer copies.close()
+	copies.attributes = attributes
 	copies.announceVersion(request.AnnounceVersion)
 	stored, err := copies.composeBlob(ctx, sources)
 	if err != nil {

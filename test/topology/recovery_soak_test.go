@@ -184,7 +184,9 @@ func (s *recoverySoak) runRound(round int) {
 	}
 	s.runFixedCommand("gc", "--delete-kept")
 	s.checkWrites(expected)
-	s.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) { assert.True(t, status.TwoSiteDurability, status.Problems) })
+	s.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assert.True(t, status.TwoSiteDurability, status.Problems)
+	})
 	harness.WaitUntil(s.t, func(t *assert.CollectT) {
 		_, err := s.East.CheckCopies(s.t.Context(), true, func(problem *api.FsckProblem) error { return fmt.Errorf("%+v", problem) })
 		assert.NoError(t, err)

@@ -153,7 +153,9 @@ type Label struct {
 	UploadId   string `protobuf:"bytes,5,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
 	PartNumber uint32 `protobuf:"varint,6,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
 	// The other site's copies were durable before this copy, or its source, was sent.
-	IsAttested    bool `protobuf:"varint,7,opt,name=is_attested,json=isAttested,proto3" json:"is_attested,omitempty"`
+	IsAttested bool `protobuf:"varint,7,opt,name=is_attested,json=isAttested,proto3" json:"is_attested,omitempty"`
+	// Since format version 5: an encoded metadata.Attributes with the headers and tags of the write, if they fit.
+	Attributes    []byte `protobuf:"bytes,8,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +237,13 @@ func (x *Label) GetIsAttested() bool {
 		return x.IsAttested
 	}
 	return false
+}
+
+func (x *Label) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
 }
 
 // Blob is an immutable byte string that lies whole on each of its copies' nodes.
@@ -328,7 +337,7 @@ const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\"@\n" +
 	"\x04Copy\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12$\n" +
-	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\xd9\x01\n" +
+	"\x02id\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\"\xf9\x01\n" +
 	"\x05Label\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
@@ -338,7 +347,10 @@ const file_internal_blob_blobpb_blob_proto_rawDesc = "" +
 	"\vpart_number\x18\x06 \x01(\rR\n" +
 	"partNumber\x12\x1f\n" +
 	"\vis_attested\x18\a \x01(\bR\n" +
-	"isAttested\"\x9b\x01\n" +
+	"isAttested\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\b \x01(\fR\n" +
+	"attributes\"\x9b\x01\n" +
 	"\x04Blob\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +

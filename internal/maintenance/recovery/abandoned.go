@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -82,6 +83,7 @@ func planRetentionStep(total *backupTotal, shardCount int, age time.Duration) re
 
 // retentionMonitor belongs to one goroutine.
 type retentionMonitor struct {
+	member  *cluster.Member
 	records *metadata.Client
 	logger  *slog.Logger
 	// firstSeenTimes has the time at which this node first read each backup, so no two clocks are compared.
@@ -102,6 +104,7 @@ func (m *retentionMonitor) checkBackups(ctx context.Context, _ *metadatapb.Recov
 		}
 	}
 	for _, total := range totals {
+		total.LimitBytes = computeLimit(m.member, total.Backup)
 		switch planRetentionStep(total, len(states), time.Since(m.firstSeenTimes[total.Id])) {
 		case stepNone:
 		case stepEndAtLimit:

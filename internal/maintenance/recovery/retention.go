@@ -9,6 +9,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -18,7 +19,8 @@ import (
 )
 
 const (
-	// By default a backup retains at most 1/freeSpaceDivisor of the space that is free when it is taken.
+	// By default a backup retains at least 1/freeSpaceDivisor of the space that is free when it is taken, and more
+	// while as much is still free.
 	freeSpaceDivisor = 4
 	// unknownSpaceLimit is the default limit while no storage node has reported its free space.
 	unknownSpaceLimit = 1 << 30
@@ -38,9 +40,11 @@ func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*ap
 	if err != nil {
 		return nil, err
 	}
-	retention := &metadatapb.Backup{Id: id, UnixMs: time.Now().UnixMilli(), LimitBytes: s.computeDefaultLimit()}
-	if maxRetainedBytes != nil {
+	retention := &metadatapb.Backup{Id: id, UnixMs: time.Now().UnixMilli(), LimitBytes: unknownSpaceLimit}
+	if retention.IsLimitDefault = maxRetainedBytes == nil && format.GetActive() >= format.Version5; maxRetainedBytes != nil {
 		retention.LimitBytes = *maxRetainedBytes
+	} else if freeBytes, isKnown := computeFreeBytes(s.member); isKnown {
+		retention.LimitBytes = freeBytes / freeSpaceDivisor
 	}
 	for _, state := range states {
 		for _, earlier := range state.Backups {
@@ -54,23 +58,35 @@ func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*ap
 	return backup, explainEndedRetention(err)
 }
 
-// computeDefaultLimit counts each object once, like Backup.RetainedBytes.
-func (s *Service) computeDefaultLimit() int64 {
-	clusterMap, freeBytes := s.member.GetMap(), map[string]uint64{}
+// computeLimit returns the bytes that backup may retain now.
+func computeLimit(member *cluster.Member, backup *metadatapb.Backup) int64 {
+	if !backup.IsLimitDefault || backup.HasExceededLimit {
+		return backup.LimitBytes
+	}
+	freeBytes, isKnown := computeFreeBytes(member)
+	if !isKnown {
+		freeBytes = backup.LimitBytes
+	}
+	return max(backup.LimitBytes, backup.RetainedBytes+freeBytes-backup.LimitBytes)
+}
+
+// computeFreeBytes returns the space of the fullest data site. It counts each object once, like Backup.RetainedBytes.
+func computeFreeBytes(member *cluster.Member) (byteCount int64, isKnown bool) {
+	clusterMap, freeBytes := member.GetMap(), map[string]uint64{}
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
 		id := rpc.NodeID(node.Id)
-		if status := s.member.GetNodeStatus(id); status.GetCapacityBytes() > 0 && clusterMap.AcceptsCopies(id) {
+		if status := member.GetNodeStatus(id); status.GetCapacityBytes() > 0 && clusterMap.AcceptsCopies(id) {
 			freeBytes[node.Site] += status.FreeBytes
 		}
 	}
 	if len(freeBytes) == 0 {
-		return unknownSpaceLimit
+		return 0, false
 	}
 	smallest := uint64(math.MaxInt64)
 	for _, siteBytes := range freeBytes {
 		smallest = min(smallest, siteBytes)
 	}
-	return int64(smallest) / int64(clusterMap.CountCopiesPerSite(0)) / freeSpaceDivisor
+	return int64(smallest) / int64(clusterMap.CountCopiesPerSite(0)), true
 }
 
 func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadatapb.Backup) (*api.Backup, error) {
@@ -89,7 +105,7 @@ func (s *Service) takeRetainedSnapshots(ctx context.Context, retention *metadata
 	if err != nil {
 		return nil, err
 	}
-	backup.MaxRetainedBytes = retention.LimitBytes
+	backup.MaxRetainedBytes = computeLimit(s.member, retention)
 	return backup, forEachShard(ctx, records, func(ctx context.Context, shardID uint32) error {
 		group := &backup.Groups[cluster.GetShardGroup(shardID)]
 		index := &metadatapb.RecoveryChange_SetBackupIndex{

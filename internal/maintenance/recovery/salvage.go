@@ -166,8 +166,11 @@ func SalvageBlob(ctx context.Context, objects *object.Service, target *clusterpb
 	}
 	key, isTruncated := formatSalvageKey(target, kept, label)
 	attributes := &metadatapb.Attributes{}
+	if attributes.UnmarshalVT(label.Attributes) != nil {
+		attributes = &metadatapb.Attributes{}
+	}
 	if isTruncated {
-		attributes.Headers = []*metadatapb.Pair{{Name: originalKeyHeader, Value: url.PathEscape(label.Key)}}
+		attributes.Headers = append(attributes.Headers, &metadatapb.Pair{Name: originalKeyHeader, Value: url.PathEscape(label.Key)})
 	}
 	if isNew, err = copyKeptBlob(ctx, objects, target, key, attributes, kept); err != nil {
 		return false, fmt.Errorf("store %q: %w", key, err)

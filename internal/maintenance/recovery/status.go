@@ -32,7 +32,9 @@ func sumBackups(states []*metadatapb.RecoveryState) []*backupTotal {
 	for _, state := range states {
 		for _, part := range state.Backups {
 			if totals[part.Id] == nil {
-				first := &metadatapb.Backup{Id: part.Id, Rank: part.Rank, UnixMs: part.UnixMs, LimitBytes: part.LimitBytes}
+				first := &metadatapb.Backup{
+					Id: part.Id, Rank: part.Rank, UnixMs: part.UnixMs, LimitBytes: part.LimitBytes, IsLimitDefault: part.IsLimitDefault,
+				}
 				totals[part.Id] = &backupTotal{Backup: first}
 			}
 			total := totals[part.Id]
@@ -85,7 +87,7 @@ func (s *Service) summarizeStates(states []*metadatapb.RecoveryState) *api.Recov
 		}
 		status.Backups = append(status.Backups, api.BackupStatus{
 			ID: formatBackupID(total.Id), Time: time.UnixMilli(total.UnixMs).UTC(), State: state,
-			RetainedCount: total.RetainedCount, RetainedBytes: total.RetainedBytes, MaxRetainedBytes: total.LimitBytes,
+			RetainedCount: total.RetainedCount, RetainedBytes: total.RetainedBytes, MaxRetainedBytes: computeLimit(s.member, total.Backup),
 		})
 	}
 	for _, state := range states {

@@ -47,7 +47,7 @@ func StartWorker(objects *object.Service, isShardLeader func(shardID uint32) boo
 			}
 		})
 	}
-	runAsLeader(decidingShard, (&retentionMonitor{records: objects.Metadata, logger: logger}).checkBackups)
+	runAsLeader(decidingShard, (&retentionMonitor{member: objects.Member, records: objects.Metadata, logger: logger}).checkBackups)
 	for shardID := range objects.Metadata.GetShardCount() {
 		runAsLeader(shardID, (&shardChecker{Worker: w, shardID: shardID}).checkIfDue)
 	}

@@ -194,6 +194,8 @@ type Backup struct {
 	UnixMs int64  `protobuf:"varint,3,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Bounds the sum of retained_bytes over all shards.
 	LimitBytes int64 `protobuf:"varint,4,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	// Since format version 5: the sum may exceed limit_bytes while each site has at least as many bytes free.
+	IsLimitDefault bool `protobuf:"varint,112,opt,name=is_limit_default,json=isLimitDefault,proto3" json:"is_limit_default,omitempty"`
 	// The shard sets the remaining fields. number comes from Header.last_number.
 	Number uint64 `protobuf:"varint,5,opt,name=number,proto3" json:"number,omitempty"`
 	// The index of the snapshot. While it is zero, every unlinked blob is retained.
@@ -273,6 +275,13 @@ func (x *Backup) GetLimitBytes() int64 {
 		return x.LimitBytes
 	}
 	return 0
+}
+
+func (x *Backup) GetIsLimitDefault() bool {
+	if x != nil {
+		return x.IsLimitDefault
+	}
+	return false
 }
 
 func (x *Backup) GetNumber() uint64 {
@@ -676,13 +685,14 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\rRestoredWrite\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
-	"\x04blob\x18\x03 \x01(\v2\x11.mobula.blob.BlobR\x04blob\"\xef\x04\n" +
+	"\x04blob\x18\x03 \x01(\v2\x11.mobula.blob.BlobR\x04blob\"\x99\x05\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x17\n" +
 	"\aunix_ms\x18\x03 \x01(\x03R\x06unixMs\x12\x1f\n" +
 	"\vlimit_bytes\x18\x04 \x01(\x03R\n" +
-	"limitBytes\x12\x16\n" +
+	"limitBytes\x12(\n" +
+	"\x10is_limit_default\x18p \x01(\bR\x0eisLimitDefault\x12\x16\n" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x1f\n" +
 	"\vis_finished\x18\a \x01(\bR\n" +

@@ -128,7 +128,7 @@ func (m *Machine) beginBackup(state *metadatapb.RecoveryState, request *metadata
 	}
 	state.Backups = append(state.Backups, &metadatapb.Backup{
 		Id: request.GetId(), Rank: request.GetRank(), UnixMs: request.GetUnixMs(), LimitBytes: request.GetLimitBytes(),
-		Number: m.allocateNumber(), BegunMs: m.header.TimeMs,
+		Number: m.allocateNumber(), BegunMs: m.header.TimeMs, IsLimitDefault: request.GetIsLimitDefault(),
 	})
 }
 
