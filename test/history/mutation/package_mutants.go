@@ -13,7 +13,7 @@ var (
 
 var packageMutants = []Mutant{
 	{Name: "no-row-occurrence", Tests: PackageTests{"internal/job/service", "TestTables"}, Edits: []Edit{
-		{"internal/job/plan/rows.go", `"%d %s", row.Occurrence,`, `"%d %s", 0,`},
+		{"internal/job/plan/rows.go", `DescribeInput(rowKey, row), row.GetOccurrence())`, `DescribeInput(rowKey, row), 0)`},
 	}},
 	{Name: "no-group-failure", Tests: PackageTests{"internal/job/service", "TestGroups"}, Edits: []Edit{
 		{"internal/job/scheduler/groups.go", "case group.failedCount > 0 &&", "case false &&"},
