@@ -78,7 +78,10 @@ func (m *Machine) restoreState(backup *metadatapb.Backup) {
 
 // isFencedByRollback reports whether mutation must wait for the end of a rollback, which would undo it.
 func (m *Machine) isFencedByRollback(mutation *metadatapb.Mutation) bool {
-	return len(m.getRecovery(false).LockFences) > 0 && (mayAddLock(mutation) || mutation.Bucket != nil && m.HasVersion(format.Version5))
+	if len(m.getRecovery(false).LockFences) == 0 || mutation.GetChangeRecovery() != nil {
+		return false
+	}
+	return mayAddLock(mutation) || mutation.Bucket != nil && m.HasVersion(format.Version5)
 }
 
 // dropWaitingMutations drops those that wait for a hold or a staged write. None was confirmed, and no backup retains
