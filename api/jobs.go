@@ -222,6 +222,8 @@ type JobStatus struct {
 	RetryOf string  `json:"retry_of,omitempty"`
 	Owner   string  `json:"owner"`
 	Phases  []Phase `json:"phases"`
+	// AccessKey has signed the submission. It is empty for a job of a version before 5.
+	AccessKey string `json:"access_key,omitempty"`
 	// Image is the pinned [OWNER/]NAME@DIGEST, or HostImage.
 	Image string `json:"image"`
 	// CurrentPhase indexes Phases.

@@ -735,7 +735,7 @@ components:
       type: apiKey
       in: header
       name: Authorization
-      description: AWS Signature Version 4 for the service "s3" and any region.
+      description: AWS Signature Version 4 for the service "s3" and any region, which must cover the header x-amz-mobula-addressing with the value "path".
   parameters:
     TargetName: {name: name, in: path, required: true, schema: {type: string}}
     JobID: {name: id, in: path, required: true, schema: {type: string}}
@@ -1145,6 +1145,7 @@ components:
         waiting: {type: string, description: Why a queued or running job makes no progress.}
         stderr: {$ref: "#/components/schemas/StderrSummary"}
         error: {type: string, description: "Why the job failed, if no task's result says so."}
+        access_key: {type: string, description: The key that signed the submission. Absent for a job of a version before 5.}
         retry_of: {type: string}
         owner: {type: string}
         phases: {type: array, items: {$ref: "#/components/schemas/Phase"}}

@@ -103,15 +103,8 @@ func newKeyCommand() *cobra.Command {
 		},
 		[]any{"ACCESS KEY", "USER", "CREATED"}, formatKeyRow)
 	list.Flags().BoolVar(&onlySuspended, "suspended", false, "list the keys that a recovery has suspended; without USER, of all users")
-	revoke := &cobra.Command{
-		Use:     "revoke ACCESS_KEY",
-		Short:   "Revoke an access key and the URLs that it has presigned",
-		Example: "  mobula admin key revoke MBQ4ZK7T2W5XH3JD6NRA",
-		Args:    cobra.ExactArgs(1),
-		RunE:    runWithClient(func(in *invocation) error { return in.client.RevokeAccessKey(in.ctx, in.arguments[0]) }),
-	}
 	return newGroupCommand("key", "Rotate and revoke access keys; every user may manage their own",
-		add, list, revoke, newKeyIssueCommand(), newKeyResumeCommand())
+		add, list, newKeyRevokeCommand(), newKeyIssueCommand(), newKeyResumeCommand())
 }
 
 func newUserGroupCommand() *cobra.Command {

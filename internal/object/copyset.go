@@ -183,13 +183,13 @@ func (c *copySet) createCopies(nodes []rpc.NodeID, create func(rpc.NodeID) error
 	return err
 }
 
-// recheckCopies takes the copies out of durable that were acknowledged long ago, and whose nodes no longer confirm them.
+// recheckCopies takes the copies out of durable that their nodes no longer confirm. It asks only for an old copy, or one on a suspect node.
 // A node that has lost its disk meanwhile has found no record that names the copy, so it would not repair it.
 func (c *copySet) recheckCopies(ctx context.Context) error {
 	var early []rpc.NodeID
 	c.durable = slices.DeleteFunc(c.durable, func(node rpc.NodeID) bool {
 		acknowledgedAt, isKnown := c.acknowledgedAt[node]
-		isEarly := isKnown && time.Since(acknowledgedAt) > maxAcknowledgementAge
+		isEarly := isKnown && (time.Since(acknowledgedAt) > maxAcknowledgementAge || c.service.Member.GetTransport().IsSuspect(node))
 		if isEarly {
 			early = append(early, node)
 		}

@@ -1,4 +1,4 @@
-# N869 to N872: dates and expiries followed one node's wrong clock
+# N869 to N872, N876: dates and expiries followed one node's wrong clock
 
 **Found by** a model tester of the core, who stepped the wall clock of single processes. The manual says that wall clocks may differ.
 
@@ -8,6 +8,7 @@
 | N870 | A scheduler or gateway is behind | The check of a task's sibling files passed an outdated index, or failed a current one |
 | N871 | A scheduler is ahead | `job-retention` removed jobs that had just ended, with their pinned inputs |
 | N872 | Any writer is a day ahead | The records of completed uploads expired, so a resent completion got 404 |
+| N876 | A gateway is 20 minutes off | It refused every signature with 403, and stayed ready |
 
 **Cause.** Each writer stored its own clock, and other nodes compared those dates.
 
@@ -17,10 +18,10 @@
 | The shard raises a date to its recorded clock | Rejected. That record is up to 70 s old, and a staged write is confirmed with the writer's date |
 | Every node but a pure storage node keeps its clock within those of the first shard's replicas | Chosen. It reads them every 2 s, and extrapolates by its monotonic clock, so a step has no effect. A clock within 50 ms and a round trip is used as it is |
 
-**Fix.** Package `wallclock` gives that time for all dates of objects, jobs and commands. `job-retention` asks the replicas before each pass. A completion expires only if the leader's clock agrees with the proposer's.
+**Fix.** Package `wallclock` gives that time for all dates of objects, jobs and commands, and for the check of signatures. `job-retention` asks the replicas before each pass. A completion expires only if the leader's clock agrees with the proposer's.
 
 **Cost.** Five small calls every 2 s from each gateway, scheduler and metadata node.
 
 **What stays.** A node that starts with a wrong clock uses it until its first reading, which follows its registration.
 
-**Tests.** `TestGatewayWithASlowClockDatesVersionsByTheReplicas`, `TestOnlyAWrongLocalClockIsCorrected`, `TestWrongClockOfAProposerExpiresNoCompletion`. The tester's five scripts ran on real processes.
+**Tests.** `TestGatewayWithASlowClockDatesVersionsByTheReplicas`, `TestOnlyAWrongLocalClockIsCorrected`, `TestWrongClockOfAProposerExpiresNoCompletion`. The tester's scripts ran on real processes.

@@ -51,8 +51,10 @@ type call struct {
 	*http.Request
 	response http.ResponseWriter
 	user     *clusterpb.User
-	ticket   admission.Ticket
-	deadline object.RequestDeadline
+	// accessKeyID has signed the call.
+	accessKeyID string
+	ticket      admission.Ticket
+	deadline    object.RequestDeadline
 	// change is nil unless the call is audited.
 	change *monitor.Change
 }
@@ -182,7 +184,7 @@ func (h *handler) authorize(c *call, r *route) (err error) {
 	if c.user, err = h.chooseAuthenticator(c).Authenticate(c.Request); err != nil {
 		return err
 	}
-	c.ticket.UserID = c.user.Id
+	c.ticket.UserID, c.accessKeyID = c.user.Id, c.Body.(*auth.Payload).Signer.AccessKeyID
 	if c.user.HasReadOnlyKey && r.method != http.MethodGet {
 		return rpc.Errorf(rpc.Denied, "the access key is read-only, and %s %s needs one that can make changes", r.method, r.path)
 	}

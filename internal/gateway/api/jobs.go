@@ -32,7 +32,7 @@ func (c *call) reserveExpansion(spec *api.JobSpec) error {
 func (c *call) beginSubmission() (context.Context, error) {
 	attempt := new(invocation.Attempt)
 	attempt.Begin(c.Request, time.Now(), c.user.Name, c.URL.Path)
-	return service.WithAttempt(c.auditUserBucket(), attempt), attempt.Prolong()
+	return service.WithAttempt(service.WithAccessKey(c.auditUserBucket(), c.accessKeyID), attempt), attempt.Prolong()
 }
 
 func (h *handler) submitJob(c *call, request *api.SubmitRequest) (*api.JobReference, error) {

@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // NewAuthenticator returns an Authenticator that refreshes the cluster map before it rejects an unknown or suspended
@@ -43,7 +44,7 @@ func NewAuthenticator(objects *object.Service, issuer *pki.KeyIssuer) *Authentic
 		}
 		return user, secret, err
 	}
-	return &Authenticator{getTime: time.Now, findAccount: findAccount}
+	return &Authenticator{getTime: wallclock.Now, findAccount: findAccount}
 }
 
 func findIssuedAccount(current *cluster.Map, issuer *pki.KeyIssuer, id string, expiry time.Time) (*clusterpb.User, string, error) {
@@ -73,5 +74,5 @@ func NewRecoveryAuthenticator(ordinary *Authenticator, initial *cluster.Credenti
 		}
 		return user, secret, err
 	}
-	return &Authenticator{getTime: time.Now, findAccount: findAccount}
+	return &Authenticator{getTime: wallclock.Now, findAccount: findAccount}
 }

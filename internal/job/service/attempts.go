@@ -21,6 +21,18 @@ func WithAttempt(ctx context.Context, attempt *invocation.Attempt) context.Conte
 	return context.WithValue(ctx, attemptKey{}, attempt)
 }
 
+type accessKeyIDKey struct{}
+
+// WithAccessKey returns the context of a submission that the key id has signed.
+func WithAccessKey(ctx context.Context, id string) context.Context {
+	return context.WithValue(ctx, accessKeyIDKey{}, id)
+}
+
+func getAccessKeyID(ctx context.Context) string {
+	id, _ := ctx.Value(accessKeyIDKey{}).(string)
+	return id
+}
+
 func getAttempt(ctx context.Context) *invocation.Attempt {
 	if attempt, ok := ctx.Value(attemptKey{}).(*invocation.Attempt); ok {
 		return attempt

@@ -60,7 +60,7 @@ func (s *Service) queueJob(
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
 	// The record exists before the object, so that the cleanup of an abandoned submission finds that.
-	record := newRecord(plan, digest, user.Name)
+	record := newRecord(plan, digest, user.Name, getAccessKeyID(ctx))
 	record.SpecKey = jobplan.GetIntermediateRoot(plan) + "spec"
 	if record, err = s.createRecord(ctx, record); err != nil {
 		return "", err
@@ -265,7 +265,7 @@ func (s *Service) startQueuedJob(ctx context.Context, queued *jobpb.Record) erro
 	if err != nil {
 		return err
 	}
-	record := newRecord(resolved.plan, queued.RequestDigest, queued.OwnerName)
+	record := newRecord(resolved.plan, queued.RequestDigest, queued.OwnerName, queued.AccessKeyId)
 	record.State, record.Revision, record.SubmittedUnixMs = jobpb.State_STATE_RUNNING, queued.Revision, queued.SubmittedUnixMs
 	// After another error the job may have started, so the snapshot is left to ReleaseAbandonedSnapshots.
 	if err = job.PutRecord(ctx, s.objects.Metadata, record); errors.Is(err, metadata.ErrJobRevision) {

@@ -49,7 +49,7 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
 	// The record exists before the pin owner lists it, so that the owner's cleanup sees every retry that may start.
-	record := newRecord(plan, digest, previous.OwnerName)
+	record := newRecord(plan, digest, previous.OwnerName, getAccessKeyID(ctx))
 	record.RetryOfId, record.PinOwnerId = id, cmp.Or(previous.PinOwnerId, id)
 	if record, err = s.createRecord(ctx, record); err != nil {
 		return "", err

@@ -140,6 +140,7 @@ func (s *Service) formatStatus(record *jobpb.Record) *api.JobStatus {
 		Error:            record.Error,
 		RetryOf:          record.RetryOfId,
 		Owner:            record.OwnerName,
+		AccessKey:        record.AccessKeyId,
 		Phases:           listPhases(plan.Stages),
 		CurrentPhase:     int(plan.Stages[progress.GetStage()].FirstPhase),
 		Output:           jobplan.Location{Bucket: plan.OutputBucket.Name, Key: jobplan.GetOutputRoot(plan)}.String(),

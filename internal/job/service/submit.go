@@ -87,7 +87,7 @@ func (s *Service) SubmitJob(ctx context.Context, user *clusterpb.User, request *
 	if err != nil {
 		return s.rejectUnlessResent(ctx, user, request.Token, digest, err)
 	}
-	record := newRecord(resolved.plan, digest, user.Name)
+	record := newRecord(resolved.plan, digest, user.Name, getAccessKeyID(ctx))
 	if record, err = s.startJob(ctx, record); errors.Is(err, errTooManyJobs) {
 		return s.rejectPinnedJob(ctx, user, request.Token, digest, resolved.plan, err)
 	}
@@ -168,8 +168,8 @@ func (s *Service) rejectPinnedJob(ctx context.Context, user *clusterpb.User, tok
 	return id, err
 }
 
-func newRecord(plan *jobpb.Plan, requestDigest []byte, ownerName string) *jobpb.Record {
-	return &jobpb.Record{Plan: plan, RequestDigest: requestDigest, OwnerName: ownerName, SubmittedUnixMs: wallclock.Now().UnixMilli()}
+func newRecord(plan *jobpb.Plan, requestDigest []byte, ownerName, accessKeyID string) *jobpb.Record {
+	return &jobpb.Record{Plan: plan, RequestDigest: requestDigest, OwnerName: ownerName, AccessKeyId: accessKeyID, SubmittedUnixMs: wallclock.Now().UnixMilli()}
 }
 
 // getSubmissionResult answers a request from the record that its token leads to.

@@ -16,7 +16,7 @@ func (s *Service) PrepareSubmission(ctx context.Context, user *clusterpb.User, r
 	}
 	resolved, err := s.prepareJob(ctx, user, id, &request.Spec, nil)
 	return func() error {
-		_, err := s.startJob(ctx, newRecord(resolved.plan, nil, user.Name))
+		_, err := s.startJob(ctx, newRecord(resolved.plan, nil, user.Name, ""))
 		return err
 	}, err
 }
@@ -31,7 +31,7 @@ func (s *Service) RecordRetry(ctx context.Context, user *clusterpb.User, previou
 	if err != nil {
 		return nil, err
 	}
-	record := newRecord(plan, digest, previous.OwnerName)
+	record := newRecord(plan, digest, previous.OwnerName, "")
 	record.RetryOfId, record.PinOwnerId = previous.Plan.Id, previous.Plan.Id
 	return s.createRecord(ctx, record)
 }
