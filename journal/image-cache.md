@@ -17,6 +17,7 @@ Any change through the file system marks the tree at once. Damage below it has n
 That left a program that carries on after EIO from a lookup, such as Python trying an optional import, on a file system that still passes the node's write probe.
 So a result now also needs a lookup of all entries that is at most 1 s old, or 0.2 ms for each entry; a job's first one overlaps its first task. It assumes that the kernel does not evict an entry within that time.
 A lookup after every task would need no assumption, but costs about 2 µs an entry on each job's critical path, an estimated 40 ms for R. Ext4's `errors_count` is free, and XFS has no equal.
+The assumption is now checked against the kernel's reclaim counters ([E12](bugs/e12-unreadable-image-entry.md)).
 
 The verifier's own opens count as opens for jobs that overlap, so on a node that is never idle the set can grow to the whole image, and never beyond. Those opens could also overflow the event queue, whose loss
 causes another full verification, so the verifier drains the queue itself. One `Rscript` job of the first series took 10.9 s more than its task, and one on the host 1.2 s. The second series, with that change,

@@ -14,7 +14,7 @@ A Python task that imports numpy is 99% start-up, so a job of small inputs ran n
 
 ## What keeps tasks apart
 
-- **Paths.** The first plan was one symbolic link for each task, to the usual `/input` and `/output`. A thread that had resolved its path, or changed into the directory, would then write into the next task's output. So each task has a real output directory, and `/output` is read-only. The input keeps the link, because a cache by path would otherwise answer for the wrong file. It gets a new inode, unlike the input of other short tasks, which a kept descriptor would follow.
+- **Paths.** The first plan was one symbolic link for each task, to the usual `/input` and `/output`. A thread that had resolved its path, or changed into the directory, would then write into the next task's output. So each task has a real output directory, and `/output` is read-only. The input kept the link, because a cache by path would otherwise answer for the wrong file. That failed once a worker resolved the link ([N796](bugs/n796-worker-files-outlived-their-task.md)), so the input now has a real directory too. It gets a new inode, unlike the input of other short tasks, which a kept descriptor would follow.
 - **Open outputs.** A scan of `/proc/*/fd` costs a call for each descriptor, and misses mappings and descriptors in transit. The kernel refuses a read lease while anything can write to a file, in one call. The seccomp filter forbids leases, and admits the runner's by the key of its ptrace calls.
 - **Named files.** The node walks a finished task's output directory, perhaps as root, which is safe only if nothing changes it. Stopping the worker costs a ptrace round for each thread. The runner instead moves each file into new directories that the worker cannot reach.
 - **Whose line is it?** A line that follows an answer may arrive during the next task. Asking whether the next line is still unread loses the race against the worker's `read`. Running the task again in a new worker costs a second start for each stray line. An edge-triggered epoll instance on both pipes, on which nothing waits, lists their events in order, for two calls a task.

@@ -11,6 +11,17 @@ Skipping the second pass for an unchanged file was rejected, because a page that
 
 **Cost.** `wc -l` over a cached GiB took 0.68 to 0.99 s instead of 0.52 to 0.82, and `md5sum` 2.97 to 3.92 instead of 2.72 to 3.37, in ten runs each on four cores of a busy machine. The part of an input that exceeds the page cache is read from the disk twice.
 
-**Limit.** Damage that appears after the first pass and vanishes before the second is not seen.
+**Limit.** Damage that the task reads, and that vanishes before the next pass, is not seen. A task under 250 ms, and its files after the first eight, have only the second pass.
+The task and the verification read one page cache, so a disk's transient fault is seen unless the page is evicted in between. These options were reasoned about, and none was built:
+
+| Option | Why not |
+| --- | --- |
+| Lock the pages from the task's read to their check | A file may exceed the memory, and an ordinary user may lock 8 MiB. Small files are the ones that stay cached anyway |
+| Run the task again if `cachestat` shows an eviction | Every task on a file beyond the memory would run for ever, and a refault erases the trace |
+| Pipe each input through the verification | Programs seek and map their inputs |
+| A checksum in the runner's streams | Gzip has its own there. It would add only a plain `grep`, `wc` or digest |
+| fs-verity, dm-verity or FUSE | They check each read, but need a feature of the file system or root, or pass every byte through the node |
+
+`TestKnownBugTransientDamageOfAnInputPasses` shows the case.
 
 **Test.** `TestCopyThatIsDamagedDuringItsTaskGivesNoWrongAnswer`.
