@@ -41,17 +41,8 @@ const reconciliationPageRowCount = 256
 // if the shard does not answer for pageTimeout, and waits without a limit while the shard has no credit for it.
 func (c *Client) ScanOwnCopies(ctx context.Context, shardID uint32, pageTimeout time.Duration, visit func(page []*metadatapb.BlobRecord) error) error {
 	operation := &metadatapb.Query_ScanCopies{ScanCopies: uint32(c.transport.Self().ID)}
-	p := newPager(shardID, &metadatapb.Query{IsReconciliation: true, Operation: operation})
-	return visitPages(ctx, visit, func(ctx context.Context) ([]*metadatapb.BlobRecord, bool, error) {
-		for {
-			pageCtx, cancel := context.WithTimeout(ctx, pageTimeout)
-			answer, err := c.fetchPage(pageCtx, p, reconciliationPageRowCount)
-			cancel()
-			if rpc.GetCode(err) != rpc.Overloaded || ctx.Err() != nil {
-				return answer.GetBlobs(), !p.exhausted, err
-			}
-		}
-	})
+	query := &metadatapb.Query{IsReconciliation: true, Limit: reconciliationPageRowCount, Operation: operation}
+	return scanShard(context.WithValue(ctx, pageTimeoutKey{}, pageTimeout), c, shardID, query, (*metadatapb.Answer).GetBlobs, visit)
 }
 
 // ListCopies returns one page of ScanCopies, of at most limit records besides staged ones. An empty page is the end.

@@ -10,24 +10,29 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 )
 
-// The CPU time of one row of a query. Only one replica reads it.
-const (
-	// scannedRowDuration is for a row that an iterator returns.
-	scannedRowDuration = 1250 * time.Nanosecond
-	// lookupRowDuration is for a row that needs a point lookup, such as a copy's owner.
-	lookupRowDuration = 16 * time.Microsecond
-)
+// lookupRowDuration is the CPU time of a row that needs a point lookup, such as a copy's owner. Only one replica reads it.
+const lookupRowDuration = 16 * time.Microsecond
 
 const (
-	scannedRowsPerCredit = int(credit.CostDuration / scannedRowDuration)
+	scannedRowsPerCredit = int(credit.CostDuration / shard.ScannedRowCost)
 	// maxEstimatedCost bounds the cost with which a page is admitted. It lets six pages run at once.
 	maxEstimatedCost = shard.MaxPageRowCount / scannedRowsPerCredit
 )
 
-// classifyQuery returns the work with which query is admitted. Maintenance takes credit from its first page.
+// classifyQuery returns the work with which query is admitted. Maintenance waits for credit from its first page.
 // A scan that a user or a job waits for does so from its second, because the first is usually the only one.
 // A pass of the lifecycle rules pays for its pages with SetLifecycleCursor.
 func classifyQuery(query *metadatapb.Query) credit.Work {
+	work := estimateWork(query)
+	isAwaited := work.Class != credit.Maintenance || query.GetScanTable() == metadatapb.Table_TABLE_BUCKETS
+	if !work.MayWait() || isAwaited && len(query.Cursor) == 0 {
+		return credit.Work{}
+	}
+	return work
+}
+
+// estimateWork returns the class to which every page of query is charged, and the likely cost of this one.
+func estimateWork(query *metadatapb.Query) credit.Work {
 	isFirstPage := len(query.Cursor) == 0
 	work := credit.Work{Cost: uint32(min(computeQueryCost(query, getMaxRowCount(query)), maxEstimatedCost))}
 	switch operation := query.Operation.(type) {
@@ -51,9 +56,6 @@ func classifyQuery(query *metadatapb.Query) credit.Work {
 		}
 		work.Class = credit.Maintenance
 	}
-	if isFirstPage || !work.MayWait() {
-		return credit.Work{}
-	}
 	return work
 }
 
@@ -73,7 +75,7 @@ func getMaxRowCount(query *metadatapb.Query) int {
 }
 
 func computeQueryCost(query *metadatapb.Query, rowCount int) int {
-	rowDuration := scannedRowDuration
+	rowDuration := shard.ScannedRowCost
 	switch query.Operation.(type) {
 	case *metadatapb.Query_ScanCopies, *metadatapb.Query_ClassifyCopies:
 		rowDuration = lookupRowDuration
@@ -95,30 +97,36 @@ type queryCredit struct {
 	gate *credit.Gate
 	// work is zero once it is released.
 	work credit.Work
-	// isMetered means that each run of the query is charged for its rows.
-	isMetered bool
+	// chargedClass pays for each run of the query, unless it is credit.User.
+	chargedClass credit.Class
 }
 
 // acquireCredit returns once query may run, and releaseWork must then follow.
 func (r *replica) acquireCredit(ctx context.Context, query *metadatapb.Query) (queryCredit, error) {
 	held := queryCredit{gate: r.gate, work: classifyQuery(query)}
-	if held.isMetered = held.work.Class == credit.Maintenance; query.IsReconciliation {
+	if held.chargedClass = held.work.Class; query.GetScanTable() != metadatapb.Table_TABLE_BUCKETS {
+		held.chargedClass = estimateWork(query).Class
+	}
+	if query.IsReconciliation {
 		held.gate = r.reconciliationGate
 	}
 	return held, held.gate.Acquire(ctx, held.work)
 }
 
-// recordRun replaces the estimate by the rows of answer. A query that then waits for pending writes holds no credit, and pays for each further run.
-func (c *queryCredit) recordRun(query *metadatapb.Query, answer *metadatapb.Answer) {
-	if c.isMetered {
+// recordRun replaces the estimate by examinedCost, or for maintenance by the rows of answer. A query that then waits
+// for pending writes holds no credit, and pays for each further run.
+func (c *queryCredit) recordRun(query *metadatapb.Query, answer *metadatapb.Answer, examinedCost time.Duration) {
+	if c.chargedClass == credit.Maintenance {
 		c.releaseWork(computeQueryCost(query, countReadRows(query, answer)))
+	} else {
+		c.releaseWork(int(examinedCost / credit.CostDuration))
 	}
 }
 
-// releaseWork charges a metered query rowCost instead of its estimate. One that has not run passes 0.
+// releaseWork charges rowCost instead of the estimate. A query that has not run passes 0.
 func (c *queryCredit) releaseWork(rowCost int) {
-	if c.isMetered {
-		c.gate.AddCost(credit.Maintenance, rowCost-int(c.work.Cost))
+	if correction := rowCost - int(c.work.Cost); c.chargedClass != credit.User && correction != 0 {
+		c.gate.AddCost(c.chargedClass, correction)
 	}
 	c.gate.Release(c.work)
 	c.work = credit.Work{}

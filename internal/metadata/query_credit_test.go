@@ -65,7 +65,7 @@ func checkReconciliationShare(t *testing.T, utilization, expectedShare float64) 
 			held, err := local.acquireCredit(t.Context(), query)
 			if err == nil {
 				time.Sleep(rowCount * lookupRowDuration)
-				held.recordRun(query, answer)
+				held.recordRun(query, answer, 0)
 				held.releaseWork(0)
 			}
 			return err

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // maxMergePageRowCount bounds the rows that a merge buffers for one shard in one request.
@@ -31,7 +32,7 @@ func newPager(shardID uint32, query *metadatapb.Query) *pager {
 
 // fetchPage reads at most limit rows, or a full page if limit is 0.
 func (c *Client) fetchPage(ctx context.Context, p *pager, limit int) (*metadatapb.Answer, error) {
-	answer, err := c.runQuery(ctx, scanMethod, &metadatapb.Query{
+	answer, err := c.runPageQuery(ctx, &metadatapb.Query{
 		Shard: p.shard, MinimumIndex: p.minimumIndex, Cursor: p.cursor, Limit: uint32(limit), Operation: p.query.Operation,
 		IsReconciliation: p.query.IsReconciliation,
 	})
@@ -43,6 +44,23 @@ func (c *Client) fetchPage(ctx context.Context, p *pager, limit int) (*metadatap
 		p.minimumIndex = answer.AppliedIndex
 	}
 	return answer, nil
+}
+
+// runPageQuery applies the timeout of ScanWithTimeout. It repeats a page that has had to yield to other scans of its kind,
+// because its scan would otherwise start over and add to their load.
+func (c *Client) runPageQuery(ctx context.Context, query *metadatapb.Query) (*metadatapb.Answer, error) {
+	timeout, hasTimeout := ctx.Value(pageTimeoutKey{}).(time.Duration)
+	if !hasTimeout {
+		return c.runQuery(ctx, scanMethod, query)
+	}
+	for {
+		pageCtx, cancel := context.WithTimeout(ctx, timeout)
+		answer, err := c.runQuery(pageCtx, scanMethod, query)
+		cancel()
+		if rpc.GetCode(err) != rpc.Overloaded || ctx.Err() != nil || !query.IsReconciliation && query.GetScanResults() == nil {
+			return answer, err
+		}
+	}
 }
 
 // visitPages visits the non-empty pages of fetch. It fetches each page while the previous one is visited.
@@ -197,15 +215,10 @@ func (m *merger[Row]) mergeBuffered(rows []Row, count int) []Row {
 	return rows
 }
 
-// ScanWithTimeout fails a scan that waits longer than timeout for a page. The time in visit does not count.
+type pageTimeoutKey struct{}
+
+// ScanWithTimeout fails a scan that waits longer than timeout for one page of a shard, which may have no rows. The time
+// in visit does not count. A scan of results or a reconciliation waits without a limit while the shard refuses it as Overloaded.
 func ScanWithTimeout[Row any](ctx context.Context, timeout time.Duration, scan func(context.Context, func([]Row) error) error, visit func([]Row) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	timer := time.AfterFunc(timeout, cancel)
-	defer timer.Stop()
-	return scan(ctx, func(page []Row) error {
-		timer.Stop()
-		defer timer.Reset(timeout)
-		return visit(page)
-	})
+	return scan(context.WithValue(ctx, pageTimeoutKey{}, timeout), visit)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,6 +54,7 @@ type Server struct {
 	// replicas is indexed by shard; an element is nil without a local replica.
 	replicas  []atomic.Pointer[replica]
 	fillMutex wait.Mutex
+	scans     *scanLimiter
 	cancelJob shard.JobCanceller
 
 	cancel     context.CancelFunc
@@ -82,7 +84,7 @@ func NewServer(host *consensus.Host, records *Client, cancelJob shard.JobCancell
 	member, transport := records.member, records.transport
 	s := &Server{
 		host: host, member: member, logger: logger, self: transport.Self().ID, cancel: cancel,
-		records: records, blobs: blob.NewClient(transport), cancelJob: cancelJob,
+		records: records, blobs: blob.NewClient(transport), cancelJob: cancelJob, scans: newScanLimiter(runtime.GOMAXPROCS(0)),
 		replicas: make([]atomic.Pointer[replica], member.GetMap().GetShardCount()),
 	}
 	if err := s.reconcileReplicas(ctx); err != nil {
@@ -253,6 +255,11 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 	if err != nil {
 		return nil, err
 	}
+	releaseJobPage, err := s.scans.acquireJobPage(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	defer releaseJobPage()
 	held, err := local.acquireCredit(ctx, query)
 	if err != nil {
 		return nil, err
@@ -269,8 +276,13 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 		if published = local.machine.GetPublished(); horizon == 0 {
 			horizon = published.AppliedIndex
 		}
-		if answer, err = shard.RunQuery(database, query); err == nil {
-			held.recordRun(query, answer)
+		err = s.scans.runInSlot(ctx, query, func() (err error) {
+			var cost time.Duration
+			answer, cost, err = shard.RunQuery(ctx, database, query)
+			held.recordRun(query, answer, cost)
+			return err
+		})
+		if releaseJobPage(); err == nil {
 			blockers, err = shard.FindBlockers(database, query, answer, published.Pending, horizon, local.machine.isConfirmed)
 		}
 		if decisive = shard.FindDecisiveWrite(query, blockers); decisive != nil {

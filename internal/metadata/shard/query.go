@@ -1,7 +1,9 @@
 package shard
 
 import (
+	"context"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -19,17 +21,21 @@ const (
 // queryRun is the execution of one query.
 type queryRun struct {
 	rowReader
+	ctx    context.Context
 	query  *metadatapb.Query
 	answer *metadatapb.Answer
 
 	rowCount, pageSize int
+	// cost is the estimated CPU time of the rows that have been examined.
+	cost time.Duration
 	// hasBeenRestored is set by withPin.
 	hasBeenRestored bool
 }
 
-// RunQuery answers query from one consistent state of database.
-func RunQuery(database *pebble.DB, query *metadatapb.Query) (*metadatapb.Answer, error) {
-	run := &queryRun{rowReader: rowReader{reader: database}, query: query, answer: &metadatapb.Answer{}}
+// RunQuery answers query from one consistent state of database. It stops when ctx ends.
+// cost is the estimated CPU time of the rows that a scan has examined, also after an error.
+func RunQuery(ctx context.Context, database *pebble.DB, query *metadatapb.Query) (_ *metadatapb.Answer, cost time.Duration, _ error) {
+	run := &queryRun{rowReader: rowReader{reader: database, err: ctx.Err()}, ctx: ctx, query: query, answer: &metadatapb.Answer{}}
 	if keys := query.GetGetObjects(); keys != nil {
 		run.getObjects(database, keys.Keys)
 	} else {
@@ -39,9 +45,9 @@ func RunQuery(database *pebble.DB, query *metadatapb.Query) (*metadatapb.Answer,
 		run.recordError(snapshot.Close())
 	}
 	if run.err != nil {
-		return nil, fmt.Errorf("query shard %d: %w", query.Shard, run.err)
+		return nil, run.cost, fmt.Errorf("query shard %d: %w", query.Shard, run.err)
 	}
-	return run.answer, nil
+	return run.answer, run.cost, nil
 }
 
 func (q *queryRun) dispatchQuery() {
@@ -139,6 +145,7 @@ func (q *queryRun) scanPage(lower, upper []byte, visit func(key, value []byte)) 
 			return false
 		}
 		q.countRow(len(value))
+		q.addCost(ScannedRowCost)
 		visit(key, value)
 		return true
 	})

@@ -14,9 +14,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// maxPageDuration ends a page of a scan that matches globs.
-const maxPageDuration = 100 * time.Millisecond
-
 func (q *queryRun) withPin(request *metadatapb.PinQuery, use func(*metadatapb.Pin)) {
 	pin := getRow[metadatapb.Pin](&q.rowReader, makeNameKey(tablePin, request.GetSnapshotId()))
 	if pin.GetIndex() == 0 || q.query.MinimumIndex != 0 && pin.Index != q.query.MinimumIndex {
@@ -136,12 +133,12 @@ func (s *pinScan) scanWriters(prefix []byte) {
 
 // visitPage is visitKeys for the candidates of the query's page whose keys in tableObject start with prefix.
 func (s *pinScan) visitPage(prefix []byte, visit func(*metadatapb.PinnedObject)) {
-	examinedCount, deadline := 0, time.Now().Add(maxPageDuration)
+	examinedCount, isExhausted := 0, s.startPageBudget(maxPageCost)
 	s.visitKeys(selectLaterKey(prefix, s.query.Cursor), func(key []byte, pinned *metadatapb.PinnedObject) bool {
 		if !bytes.HasPrefix(key, prefix) {
 			return false
 		}
-		if examinedCount++; s.isPageFull() || examinedCount > 1 && time.Now().After(deadline) {
+		if examinedCount++; s.isPageFull() || examinedCount > 1 && isExhausted() {
 			s.answer.Cursor = bytes.Clone(key)
 			return false
 		}
@@ -158,11 +155,16 @@ func (q *queryRun) matchSelectors(pin *metadatapb.Pin) {
 	if len(q.query.Cursor) >= 4 {
 		position, keyCursor = int(binary.BigEndian.Uint32(q.query.Cursor)), q.query.Cursor[4:]
 	}
-	deadline := time.Now().Add(maxPageDuration)
+	isExhausted := q.startPageBudget(maxPageCost)
 	for ; position < len(pin.Selectors) && q.answer.Cursor == nil; position, keyCursor = position+1, nil {
+		if isExhausted() && keyCursor == nil {
+			q.answer.Cursor = binary.BigEndian.AppendUint32(nil, uint32(position))
+			return
+		}
+		q.addCost(iteratorCost)
 		scan := pinScan{queryRun: q, pin: pin, ranges: mergeSelectors(pin.Selectors[position : position+1])}
 		scan.visitKeys(keyCursor, func(key []byte, pinned *metadatapb.PinnedObject) bool {
-			if q.answer.Matched[position] = pinned != nil; pinned == nil && time.Now().After(deadline) {
+			if q.answer.Matched[position] = pinned != nil; pinned == nil && isExhausted() {
 				q.answer.Cursor = append(append(binary.BigEndian.AppendUint32(nil, uint32(position)), key...), 0)
 			}
 			return pinned == nil && q.answer.Cursor == nil
@@ -307,6 +309,7 @@ func (s *pinScan) seekSuperseded(rowKey []byte) {
 func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *metadatapb.PinnedObject {
 	bucketID, name := parseNumber(key), string(key[numberKeySize:])
 	match := matchKey(selectors, bucketID, name)
+	s.addCost(ScannedRowCost + time.Duration(len(selectors))*selectorCost)
 	namedPosition, isNamed := s.consumeNamedKey(key)
 	if isNamed && (!match.isSelected || namedPosition < match.position) {
 		match = selectorMatch{isSelected: true, position: namedPosition}

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -24,7 +26,7 @@ type resultMerge struct {
 	candidateSize int
 	// lastTask is set once the candidates fill a page, and is then the last task that can be in it.
 	lastTask []byte
-	// rows has the first and last task of each row that has been read.
+	// rows has the first task of each row that has been read, and the last of its tasks that the scan may return.
 	rows [][2][]byte
 	// rowResults is reused by each addRow.
 	rowResults [][]byte
@@ -43,34 +45,55 @@ func (q *queryRun) scanResults(request *metadatapb.ScanResults) {
 		q.rejectQuery("decode the cursor of a scan of results: %v", err)
 		return
 	}
-	merge := resultMerge{queryRun: q, request: request, afterTask: cursor.AfterTask}
-	if cursor.AfterTask == nil && len(request.AfterTask) > 0 {
-		merge.afterTask = request.AfterTask // No cursor lists the open rows, so the first page reads all earlier ones.
-	}
+	// No cursor lists the rows that are open at request.AfterTask, so the scan reads all earlier ones.
+	merge := resultMerge{queryRun: q, request: request, afterTask: selectLaterKey(cursor.AfterTask, request.AfterTask)}
 	prefix := makeResultKey(request.JobId, request.Phase, nil)
 	for _, firstTask := range cursor.OpenRows {
+		if q.err != nil {
+			return
+		}
 		// A row is absent once the job has been removed.
 		key := slices.Concat(prefix, firstTask)
 		q.visitValue(key, func(value []byte) { merge.addRow(key, value) })
 	}
-	lower := prefix
-	if cursor.AfterTask != nil {
-		lower = slices.Concat(prefix, cursor.AfterTask, []byte{0})
-	}
-	q.scanRange(lower, computePrefixEnd(prefix), func(key, value []byte) bool {
-		if merge.isBeyondPage(key[len(prefix):]) {
-			return false
-		}
-		merge.addRow(key, value)
-		return true
-	})
+	merge.addNewRows(prefix, cursor.AfterTask)
 	if merge.trimCandidates(); merge.lastTask != nil {
 		q.answer.Cursor = merge.encodeCursor()
 	}
 	q.answer.Results = merge.decodeCandidates(prefix)
+	q.addCost(time.Duration(len(q.answer.Results)) * ScannedRowCost)
 	if request.WithOutputs {
 		q.addOutputs()
 	}
+}
+
+// addNewRows reads the rows that begin after cursorTask, until the page is complete or its budget is exhausted.
+func (m *resultMerge) addNewRows(prefix, cursorTask []byte) {
+	lower, maxCost := prefix, maxFirstResultPageCost
+	if cursorTask != nil {
+		lower, maxCost = slices.Concat(prefix, cursorTask, []byte{0}), maxPageCost
+	}
+	// Every result up to scannedTask is in a row that has been read.
+	var scannedTask []byte
+	isExhausted := m.startPageBudget(maxCost)
+	m.scanRange(lower, computePrefixEnd(prefix), func(key, value []byte) bool {
+		if m.isBeyondPage(key[len(prefix):]) {
+			return false
+		}
+		if isExhausted() && m.mayEndPageAt(scannedTask) {
+			m.lastTask = scannedTask
+			m.candidates = slices.DeleteFunc(m.candidates, func(candidate resultCandidate) bool { return m.isBeyondPage(candidate.task) })
+			return false
+		}
+		m.addRow(key, value)
+		scannedTask = append(scannedTask[:0], key[len(prefix):]...)
+		return true
+	})
+}
+
+// mayEndPageAt excludes a cursor before request.AfterTask while a replica of version 4 may get it, which would return the tasks between them.
+func (m *resultMerge) mayEndPageAt(task []byte) bool {
+	return len(task) > 0 && (bytes.Compare(task, m.request.AfterTask) >= 0 || format.GetActive() >= format.Version5)
 }
 
 func (m *resultMerge) isBeyondPage(task []byte) bool {
@@ -78,6 +101,7 @@ func (m *resultMerge) isBeyondPage(task []byte) bool {
 }
 
 func (m *resultMerge) addRow(key, value []byte) {
+	m.addCost(ScannedRowCost + time.Duration(len(value))*resultByteCost)
 	row := metadatapb.ResultRow{Results: m.rowResults[:0]}
 	defer func() { m.rowResults = row.Results }()
 	if m.recordDecodeError(key, row.UnmarshalVTUnsafe(value)); len(row.Results) == 0 {
@@ -87,16 +111,23 @@ func (m *resultMerge) addRow(key, value []byte) {
 		return
 	}
 	getTask := func(position int) []byte { return metadatapb.PeekResultTask(row.Results[position]) }
-	m.rows = append(m.rows, [2][]byte{bytes.Clone(getTask(0)), bytes.Clone(getTask(len(row.Results) - 1))})
 	naming := &metadatapb.OutputNaming{
 		BucketId: row.Naming.GetBucketId(), KeyPrefix: strings.Clone(row.Naming.GetKeyPrefix()), KeySuffix: strings.Clone(row.Naming.GetKeySuffix()),
 	}
 	position := sort.Search(len(row.Results), func(position int) bool { return bytes.Compare(getTask(position), m.afterTask) > 0 })
+	var lastTask []byte
 	for ; position < len(row.Results) && !m.isBeyondPage(getTask(position)); position++ {
 		if !m.isEmptyForReader(row.Results[position]) {
 			encoded := bytes.Clone(row.Results[position])
-			m.addCandidate(resultCandidate{metadatapb.PeekResultTask(encoded), encoded, naming})
+			lastTask = metadatapb.PeekResultTask(encoded)
+			m.addCandidate(resultCandidate{lastTask, encoded, naming})
 		}
+	}
+	if position < len(row.Results) {
+		lastTask = getTask(len(row.Results) - 1)
+	}
+	if lastTask != nil {
+		m.rows = append(m.rows, [2][]byte{bytes.Clone(getTask(0)), bytes.Clone(lastTask)})
 	}
 }
 
@@ -146,7 +177,7 @@ func (m *resultMerge) trimCandidates() {
 	slices.SortFunc(m.candidates, func(first, second resultCandidate) int { return bytes.Compare(first.task, second.task) })
 	m.rowCount, m.pageSize = 0, 0
 	for position, candidate := range m.candidates {
-		if m.countRow(len(candidate.encoded)); m.isPageFull() {
+		if m.rowCount, m.pageSize = m.rowCount+1, m.pageSize+len(candidate.encoded); m.isPageFull() {
 			m.candidates, m.lastTask = m.candidates[:position+1], candidate.task
 			break
 		}

@@ -70,7 +70,7 @@ func (r *testReplica) applyCommand(index uint64, command *metadatapb.Command) []
 func (r *testReplica) runQuery(query *metadatapb.Query) (pages []*metadatapb.Answer) {
 	r.commitBatch()
 	for query.Shard = testShard; len(pages) == 0 || query.Cursor != nil; {
-		answer, err := RunQuery(r.database, query)
+		answer, _, err := RunQuery(r.t.Context(), r.database, query)
 		require.NoError(r.t, err)
 		pages, query.Cursor = append(pages, answer), answer.Cursor
 	}
