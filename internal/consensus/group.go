@@ -86,6 +86,8 @@ type Status struct {
 	Recovering bool
 	// IsLagging is set while the replica refuses requests because it applies its entries too late. See lag.go.
 	IsLagging bool
+	// IsDiskStalled is set while the replica takes no entries, because its log does not complete a write.
+	IsDiskStalled bool
 	// Blocker says why a replica that has had no leader since its start is recovering, unless it only lacks a majority.
 	Blocker string
 	// IsBehindMark is set if Blocker is a mark that is beyond every log that the replica has heard of.
@@ -276,6 +278,8 @@ func (g *Group) View(ctx context.Context, minimumIndex uint64, view func(databas
 	isReady := func(status *Status) bool { return !status.Recovering }
 	if status := g.GetStatus(); status.HaltReason != "" {
 		return g.newHaltedError(status.HaltReason)
+	} else if status.IsDiskStalled && status.AppliedIndex < minimumIndex {
+		return g.newDiskStallError()
 	} else if status.Recovering {
 		recoveryCtx, cancel := context.WithTimeout(ctx, startupTimeout)
 		defer cancel()

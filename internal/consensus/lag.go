@@ -4,6 +4,7 @@ package consensus
 // so that routers use another replica, and gives up its lease and its leadership. If its backlog still grows,
 // it takes entries only as fast as it applies them. The group then commits without it, or at its rate if a
 // majority or its site needs it. If every replica lags, all refuse requests until their backlogs have drained.
+// A replica whose log has stalled takes no entries at all, and so leaves requests to the others as well.
 // See journal/lagging-replicas.md.
 
 import (
@@ -79,17 +80,32 @@ func (r *replica) hasRecentlyLagged() bool { return r.lagHoldDown.isActive(r.loo
 // checkApplyLag returns the error for a new request. Those that were already accepted continue.
 // It is Overloaded, which keeps a router from trying the others, unless this replica knows of one that keeps up.
 func (r *replica) checkApplyLag() error {
+	if r.loop.isDiskStalled() && !r.isLeader() && r.hasFitPeer() {
+		return r.group.newDiskStallError()
+	}
 	if !r.isLagging {
 		return nil
 	}
 	code := rpc.Overloaded
-	for _, p := range r.peers {
-		if p.isLive() && p.canLead && slices.Contains(r.loop.dataSites, r.getSite(p.id)) {
-			code = rpc.NotReady
-		}
+	if r.hasFitPeer() {
+		code = rpc.NotReady
 	}
 	return rpc.Errorf(code, "replica of group %d on node %s has not applied %d committed entries",
 		r.log.group, r.group.host.self.Name, r.log.commit-min(r.log.appliedIndex, r.log.commit))
+}
+
+// hasFitPeer reports whether another replica of a data site keeps up.
+func (r *replica) hasFitPeer() bool {
+	for _, p := range r.peers {
+		if p.isLive() && p.canLead && slices.Contains(r.loop.dataSites, r.getSite(p.id)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Group) newDiskStallError() error {
+	return rpc.Errorf(rpc.NotReady, "replica of group %d is behind, because the metadata disk of node %s is full or has stalled", g.config.ID, g.host.self.Name)
 }
 
 // countBacklogBytes returns the size of the entries that are committed and unapplied.
@@ -105,9 +121,17 @@ func (r *replica) getUnappliedLimit() int64 {
 	return max(maxHostUnappliedBytes/int64(max(len(r.loop.replicas), 1)), minUnappliedBytes)
 }
 
+// countFreeBacklogBytes is 0 while the log has stalled. Entries would wait for it in memory, and the leader would repeat them.
+func (r *replica) countFreeBacklogBytes() int64 {
+	if r.loop.isDiskStalled() {
+		return 0
+	}
+	return r.getUnappliedLimit() - r.countBacklogBytes()
+}
+
 // admitEntries reports whether the backlog has room for the entries of an append.
 func (r *replica) admitEntries(entries []*consensuspb.Entry) bool {
-	if len(entries) == 0 || r.countBacklogBytes() < r.getUnappliedLimit() {
+	if len(entries) == 0 || r.countFreeBacklogBytes() > 0 {
 		return true
 	}
 	for _, entry := range entries {
@@ -122,7 +146,7 @@ func (r *replica) computeAppendWindow() *int64 {
 	if r.loop.now >= r.appendWindowDeadline && !r.hasRecentlyLagged() {
 		return nil
 	}
-	return new(r.getUnappliedLimit() - r.countBacklogBytes())
+	return new(r.countFreeBacklogBytes())
 }
 
 // consumeAppendWindow reports whether to send an append with byteCount bytes of entries. The library takes a refused append for a lost

@@ -71,7 +71,8 @@ func (r *replica) appendToLog(message *raftpb.Message) {
 		r.write(log.buildRecord(previousIndex), responses)
 	case r.pendingWriteCount == 0:
 		r.releaseResponses(responses)
-	case len(responses) > 0:
+	case len(responses) > 0 && !r.loop.isDiskStalled():
+		// Behind a stalled log, each would retain its request's packet. Raft recovers from their loss.
 		r.write(nil, responses)
 	}
 }

@@ -258,7 +258,7 @@ func (r *replica) advance() {
 
 func (r *replica) publishStatus() {
 	r.status.AppliedIndex, r.status.SiteIndex, r.status.Recovering = r.log.appliedIndex, r.siteIndex, r.isRecovering()
-	r.status.IsLagging = r.isLagging
+	r.status.IsLagging, r.status.IsDiskStalled = r.isLagging, r.loop.isDiskStalled()
 	r.group.publishStatus(&r.status, r.buildLeaseView())
 }
 
