@@ -13,6 +13,8 @@ const (
 	resultByteCost = 2 * time.Nanosecond
 	// selectorCost is for one selector and one key.
 	selectorCost = 200 * time.Nanosecond
+	// literalLookupCost is for one lookup in a glob.LiteralIndex.
+	literalLookupCost = 20 * time.Nanosecond
 	// iteratorCost is for the start of a pinScan.
 	iteratorCost = 20 * time.Microsecond
 )

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -59,14 +58,17 @@ func (q *queryRun) getPinned(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 	namedPrefix, last := makeKey(tablePinKey, pin.Number, ""), q.answer.Pinned[indexes[len(keys)-1]]
 	q.withIterator(namedPrefix, computePrefixEnd(namedPrefix), func(named *pebble.Iterator) {
 		q.withIterator([]byte{tableObject}, makeKey(tableObject, last.BucketId, last.Key+"\x00"), func(current *pebble.Iterator) {
-			objects := objectSeeker{reader: &q.rowReader, iterator: current}
+			objects, selectors := objectSeeker{reader: &q.rowReader, iterator: current}, selectorSet{selectors: pin.Selectors}
 			for _, index := range indexes {
+				if q.addCost(ScannedRowCost + selectors.takeCost()); q.err != nil {
+					return
+				}
 				pinned := q.answer.Pinned[index]
 				rowKey := makePinRowKey(tablePinKey, pin.Number, pinned.BucketId, pinned.Key)
 				if !named.Valid() || bytes.Compare(named.Key(), rowKey) < 0 {
 					q.seekRow(named, rowKey)
 				}
-				if named.Valid() && q.namesKey(named, rowKey, pinned.Key) || isSelected(pin, pinned.BucketId, pinned.Key) {
+				if named.Valid() && q.namesKey(named, rowKey, pinned.Key) || selectors.isSelected(pin.SidecarRules, pinned.BucketId, pinned.Key) {
 					q.resolvePinned(pin, pinned, objects.getObject(makeKey(tableObject, pinned.BucketId, pinned.Key)))
 				} else if !keys[index].MayBeUnpinned {
 					q.rejectQuery("key %q of bucket %d is not part of snapshot %s", pinned.Key, pinned.BucketId, pin.SnapshotId)
@@ -147,42 +149,17 @@ func (s *pinScan) visitPage(prefix []byte, visit func(*metadatapb.PinnedObject))
 	})
 }
 
-// matchSelectors reports for the selectors of one page whether they match an object of the pin.
-// The cursor is a selector's position, followed by the key at which its scan continues.
-func (q *queryRun) matchSelectors(pin *metadatapb.Pin) {
-	q.answer.Matched = make([]bool, len(pin.Selectors))
-	position, keyCursor := 0, []byte(nil)
-	if len(q.query.Cursor) >= 4 {
-		position, keyCursor = int(binary.BigEndian.Uint32(q.query.Cursor)), q.query.Cursor[4:]
-	}
-	isExhausted := q.startPageBudget(maxPageCost)
-	for ; position < len(pin.Selectors) && q.answer.Cursor == nil; position, keyCursor = position+1, nil {
-		if isExhausted() && keyCursor == nil {
-			q.answer.Cursor = binary.BigEndian.AppendUint32(nil, uint32(position))
-			return
-		}
-		q.addCost(iteratorCost)
-		scan := pinScan{queryRun: q, pin: pin, ranges: mergeSelectors(pin.Selectors[position : position+1])}
-		scan.visitKeys(keyCursor, func(key []byte, pinned *metadatapb.PinnedObject) bool {
-			if q.answer.Matched[position] = pinned != nil; pinned == nil && isExhausted() {
-				q.answer.Cursor = append(append(binary.BigEndian.AppendUint32(nil, uint32(position)), key...), 0)
-			}
-			return pinned == nil && q.answer.Cursor == nil
-		})
-	}
-}
-
 // selectorRange is a prefix of tableObject and the selectors that lie within it, sorted by position.
 type selectorRange struct {
-	prefix    []byte
-	selectors []*metadatapb.Selector
+	prefix []byte
+	*selectorSet
 }
 
 // mergeSelectors returns disjoint ranges in order.
 func mergeSelectors(selectors []*metadatapb.Selector) []selectorRange {
 	var ranges, merged []selectorRange
 	for _, selector := range selectors {
-		ranges = append(ranges, selectorRange{makeKey(tableObject, selector.Bucket.Id, selector.Prefix), []*metadatapb.Selector{selector}})
+		ranges = append(ranges, selectorRange{makeKey(tableObject, selector.Bucket.Id, selector.Prefix), &selectorSet{selectors: []*metadatapb.Selector{selector}}})
 	}
 	slices.SortFunc(ranges, func(first, second selectorRange) int { return bytes.Compare(first.prefix, second.prefix) })
 	for _, next := range ranges {
@@ -245,7 +222,7 @@ func (s *pinScan) visitKeys(cursor []byte, visit func(key []byte, pinned *metada
 func (s *pinScan) visitRanges(cursor []byte, visit func([]byte, *metadatapb.PinnedObject) bool) {
 	for _, current := range s.ranges {
 		lower, upper := selectLaterKey(current.prefix, cursor), computePrefixEnd(current.prefix)
-		if bytes.Compare(lower, upper) < 0 && (!s.visitNamedKeys(lower, visit) || !s.visitRange(lower, upper, current.selectors, visit)) {
+		if bytes.Compare(lower, upper) < 0 && (!s.visitNamedKeys(lower, visit) || !s.visitRange(lower, upper, current.selectorSet, visit)) {
 			return
 		}
 	}
@@ -259,14 +236,14 @@ func (s *pinScan) visitNamedKeys(upper []byte, visit func([]byte, *metadatapb.Pi
 			break
 		}
 		s.seekTables(key)
-		if !visit(key, s.consumeKey(key, nil)) {
+		if !visit(key, s.consumeKey(key, &selectorSet{})) {
 			return false
 		}
 	}
 	return s.err == nil
 }
 
-func (s *pinScan) visitRange(lower, upper []byte, selectors []*metadatapb.Selector, visit func([]byte, *metadatapb.PinnedObject) bool) bool {
+func (s *pinScan) visitRange(lower, upper []byte, selectors *selectorSet, visit func([]byte, *metadatapb.PinnedObject) bool) bool {
 	s.seekTables(lower)
 	s.seekSuperseded(makeKey(tableSuperseded, parseNumber(lower), escapeString(string(lower[numberKeySize:]))))
 	var key []byte
@@ -306,10 +283,10 @@ func (s *pinScan) seekSuperseded(rowKey []byte) {
 }
 
 // consumeKey advances the iterators that are at key, and returns the key's entry in the snapshot or nil.
-func (s *pinScan) consumeKey(key []byte, selectors []*metadatapb.Selector) *metadatapb.PinnedObject {
+func (s *pinScan) consumeKey(key []byte, selectors *selectorSet) *metadatapb.PinnedObject {
 	bucketID, name := parseNumber(key), string(key[numberKeySize:])
-	match := matchKey(selectors, bucketID, name)
-	s.addCost(ScannedRowCost + time.Duration(len(selectors))*selectorCost)
+	match := selectors.matchKey(bucketID, name)
+	s.addCost(ScannedRowCost + selectors.takeCost())
 	namedPosition, isNamed := s.consumeNamedKey(key)
 	if isNamed && (!match.isSelected || namedPosition < match.position) {
 		match = selectorMatch{isSelected: true, position: namedPosition}

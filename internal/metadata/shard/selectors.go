@@ -107,14 +107,6 @@ func newSelection(selector *metadatapb.Selector) glob.Selection {
 	}
 }
 
-// isSelectedSidecar reports whether a rule of pin derives key from a key that its selectors select.
-func isSelectedSidecar(pin *metadatapb.Pin, bucketID uint64, key string) bool {
-	return slices.ContainsFunc(pin.SidecarRules, func(rule *metadatapb.SuffixRule) bool {
-		stem, hasSuffix := strings.CutSuffix(key, rule.NewSuffix)
-		return hasSuffix && matchKey(pin.Selectors, bucketID, stem+rule.OldSuffix).isSelected
-	})
-}
-
 func findKeyRange(pin *metadatapb.Pin, bucketID uint64) *metadatapb.KeyRange {
 	for _, keyRange := range pin.KeyRanges {
 		if keyRange.BucketId == bucketID {
@@ -125,14 +117,10 @@ func findKeyRange(pin *metadatapb.Pin, bucketID uint64) *metadatapb.KeyRange {
 }
 
 // isPinned reports whether pin selects or names key, or key is the sidecar of a selected one.
-func (r *rowReader) isPinned(pin *metadatapb.Pin, bucketID uint64, key string) bool {
-	return isSelected(pin, bucketID, key) || r.isNamed(pin, findKeyRange(pin, bucketID), key)
-}
-
-// isSelected reports whether pin selects key, or key is the sidecar of a selected one.
 // Its cost depends on the globs, so Apply uses mayPinKey.
-func isSelected(pin *metadatapb.Pin, bucketID uint64, key string) bool {
-	return matchKey(pin.Selectors, bucketID, key).isSelected || isSelectedSidecar(pin, bucketID, key)
+func (r *rowReader) isPinned(pin *metadatapb.Pin, bucketID uint64, key string) bool {
+	selectors := selectorSet{selectors: pin.Selectors}
+	return selectors.isSelected(pin.SidecarRules, bucketID, key) || r.isNamed(pin, findKeyRange(pin, bucketID), key)
 }
 
 // isNamed reports whether pin names key in the bucket of keyRange, which may be nil.
