@@ -95,7 +95,9 @@ func (a *Agent) computeOutcome(t *attempt) (*jobpb.Outcome, error) {
 	}
 	t.markFinished()
 	if !result.IsReused {
-		result.DurationUs = t.duration.Microseconds()
+		if result.DurationUs = t.duration.Microseconds(); t.task.Stage == 0 && result.Failure == nil {
+			result.HostUnixMs = t.job.hostUnixMs
+		}
 	}
 	if err := a.storeFailureLog(t, result.Failure); err != nil {
 		return nil, err

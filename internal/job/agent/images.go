@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -272,7 +273,7 @@ func (a *Agent) handleFindHostChange(context.Context, rpc.NodeID, *rpc.Empty) (*
 	lastChange, err := a.config.Sandboxes.FindHostChange()
 	if err != nil {
 		a.config.Logger.Warn("cannot find the last change of the tasks' programs, so no result on the host is reused", "error", err)
-		lastChange = time.Now()
+		return &jobpb.HostChange{UnixMs: math.MaxInt64}, nil
 	}
 	return &jobpb.HostChange{UnixMs: lastChange.UnixMilli()}, nil
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
@@ -92,6 +93,8 @@ type jobState struct {
 	cancel context.CancelFunc
 	// shell is set if the job is a shell, which has one attempt and no scheduler.
 	shell *shellSession
+	// hostUnixMs is Result.HostUnixMs.
+	hostUnixMs int64
 
 	epoch, session uint64
 	lastContact    time.Time
@@ -225,6 +228,9 @@ func (j *jobState) reportOutcome(t *attempt) {
 
 func (a *Agent) addJob(plan *jobpb.Plan) *jobState {
 	j := &jobState{plan: plan, detached: map[string]*attempt{}, workerStages: newWorkerStages(plan)}
+	if jobplan.UsesHost(plan) && format.GetActive() >= format.Version5 {
+		j.hostUnixMs = time.Now().UnixMilli() // The node's own clock dates the changes of its files.
+	}
 	j.lastShortTaskEnd = time.Now() // The largest inputs come first, so the first durations must not end the pacing.
 	j.ctx, j.cancel = context.WithCancel(a.ctx)
 	j.responseTimer = time.AfterFunc(heartbeatInterval, func() {

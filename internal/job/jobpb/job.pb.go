@@ -37,7 +37,7 @@ const (
 	State_STATE_SUCCEEDED State = 3
 	State_STATE_FAILED    State = 4
 	State_STATE_CANCELLED State = 5
-	// The job waits for those of Plan.after_ids. Its plan has no snapshot, and only what its status shows.
+	// The job waits for those of Plan.after_ids. Its plan has only what its status shows, and a snapshot of its images.
 	State_STATE_QUEUED State = 6
 )
 
@@ -618,7 +618,8 @@ type Plan struct {
 	PhaseSettings []*PhaseSettings `protobuf:"bytes,503,rep,name=phase_settings,json=phaseSettings,proto3" json:"phase_settings,omitempty"`
 	// The jobs that must succeed before this one pins its inputs.
 	AfterIds []string `protobuf:"bytes,504,rep,name=after_ids,json=afterIds,proto3" json:"after_ids,omitempty"`
-	// Set in a shell whose image has been removed. It has the snapshot of the job that still pins it, and its bucket.
+	// Set if an image was removed before snapshot_id: in a shell of a job, or while a job was queued. It has the earlier
+	// snapshot, and its images and buckets. A job has one since format version 5.
 	ImagePlan *Plan `protobuf:"bytes,640,opt,name=image_plan,json=imagePlan,proto3" json:"image_plan,omitempty"`
 	// Stands for the stages in the tombstone of a job with a publish_bucket.
 	StageDigests  [][]byte `protobuf:"bytes,700,rep,name=stage_digests,json=stageDigests,proto3" json:"stage_digests,omitempty"`
@@ -2248,8 +2249,10 @@ type Result struct {
 	// Set only with files, for their provenance.
 	InputVersion string `protobuf:"bytes,15,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
 	// That of the task, without what only its run needs.
-	Row           *Row    `protobuf:"bytes,20,opt,name=row,proto3" json:"row,omitempty"`
-	Group         *string `protobuf:"bytes,490,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	Row   *Row    `protobuf:"bytes,20,opt,name=row,proto3" json:"row,omitempty"`
+	Group *string `protobuf:"bytes,490,opt,name=group,proto3,oneof" json:"group,omitempty"`
+	// When the job reached the node, by that node's clock, if a task of stage 0 has succeeded on the host. Since format version 5.
+	HostUnixMs    int64 `protobuf:"varint,21,opt,name=host_unix_ms,json=hostUnixMs,proto3" json:"host_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2415,6 +2418,13 @@ func (x *Result) GetGroup() string {
 		return *x.Group
 	}
 	return ""
+}
+
+func (x *Result) GetHostUnixMs() int64 {
+	if x != nil {
+		return x.HostUnixMs
+	}
+	return 0
 }
 
 // OutputFile is a file that a task left in its output directory.
@@ -4499,7 +4509,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\rStreamExcerpt\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\fR\x04tail\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xd6\x05\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xf8\x05\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -4522,7 +4532,9 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\rstderr_offset\x18\x0e \x01(\x03R\fstderrOffset\x12#\n" +
 	"\rinput_version\x18\x0f \x01(\tR\finputVersion\x12!\n" +
 	"\x03row\x18\x14 \x01(\v2\x0f.mobula.job.RowR\x03row\x12\x1a\n" +
-	"\x05group\x18\xea\x03 \x01(\tH\x00R\x05group\x88\x01\x01B\b\n" +
+	"\x05group\x18\xea\x03 \x01(\tH\x00R\x05group\x88\x01\x01\x12 \n" +
+	"\fhost_unix_ms\x18\x15 \x01(\x03R\n" +
+	"hostUnixMsB\b\n" +
 	"\x06_groupJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"m\n" +
 	"\n" +
 	"OutputFile\x12\x12\n" +

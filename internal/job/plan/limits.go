@@ -56,10 +56,11 @@ func CountSlots(node *clusterpb.Node, limits *jobpb.Limits) int {
 	if node.RefusesTasks() {
 		return 0
 	}
-	return countUncordonedSlots(node, limits)
+	return CountUncordonedSlots(node, limits)
 }
 
-func countUncordonedSlots(node *clusterpb.Node, limits *jobpb.Limits) int {
+// CountUncordonedSlots is CountSlots for the time after a cordon or a maintenance.
+func CountUncordonedSlots(node *clusterpb.Node, limits *jobpb.Limits) int {
 	if node.TaskMillicores == 0 || node.State != clusterpb.NodeState_NODE_STATE_ACTIVE {
 		return 0
 	}
@@ -80,10 +81,10 @@ func countUncordonedSlots(node *clusterpb.Node, limits *jobpb.Limits) int {
 func CheckLimitsFit(nodes []*clusterpb.Node, limits *jobpb.Limits) error {
 	var millicores, memoryBytes, diskBytes uint64
 	for _, node := range nodes {
-		if countUncordonedSlots(node, limits) > 0 {
+		if CountUncordonedSlots(node, limits) > 0 {
 			return nil
 		}
-		if countUncordonedSlots(node, nil) > 0 {
+		if CountUncordonedSlots(node, nil) > 0 {
 			millicores = max(millicores, node.TaskMillicores)
 			memoryBytes = max(memoryBytes, node.TaskMemoryBytes)
 			diskBytes = max(diskBytes, node.TaskDiskBytes)

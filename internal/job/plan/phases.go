@@ -2,6 +2,7 @@ package plan
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -31,6 +32,15 @@ func ListImages(plan *jobpb.Plan) []*clusterpb.Image {
 		}
 	}
 	return images
+}
+
+// UsesHost reports whether the leading maps or the init command can see a node's own files.
+func UsesHost(plan *jobpb.Plan) bool {
+	isOnHost := func(phase uint32) bool {
+		image := GetPhaseImage(plan, phase)
+		return image.GetDigest() == "" || image.IsOnHost
+	}
+	return plan.Init != "" && isOnHost(InitPhase) || len(plan.Stages) > 0 && slices.ContainsFunc(ListPhases(plan, 0), isOnHost)
 }
 
 // ListPhases returns the indexes of the stage's phases.

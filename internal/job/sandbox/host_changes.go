@@ -11,6 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/imagefile"
 )
 
@@ -18,21 +21,29 @@ import (
 // is when that list last changed, which no ctime shows after the rename of a parent or the switch of a link.
 const toolRecordName = "tool-directories"
 
+// fixedFilesRecordName is like toolRecordName, and has a digest of the files whose ctimes are fixed.
+const fixedFilesRecordName = "files-with-fixed-times"
+
 // recordToolDirectories returns the modification time of toolRecordName.
 func (m *Manager) recordToolDirectories() (time.Time, error) {
-	m.toolRecordMutex.Lock()
-	defer m.toolRecordMutex.Unlock()
 	var current []byte
 	for _, directory := range m.config.ToolDirectories {
 		var status syscall.Stat_t
 		_ = syscall.Stat(directory, &status) // An absent directory is described by zeros.
 		current = fmt.Appendln(current, status.Ino, directory)
 	}
-	path := filepath.Join(m.config.Directory, toolRecordName)
+	return m.recordState(toolRecordName, current, true) // No task has run on a new node.
+}
+
+// recordState stores current in the file name, and returns when that last changed. With isInitial its creation is no change.
+func (m *Manager) recordState(name string, current []byte, isInitial bool) (time.Time, error) {
+	m.toolRecordMutex.Lock()
+	defer m.toolRecordMutex.Unlock()
+	path := filepath.Join(m.config.Directory, name)
 	if recorded, readErr := os.ReadFile(path); readErr != nil || !slices.Equal(recorded, current) {
 		err := os.WriteFile(path, current, 0o600)
-		if errors.Is(readErr, fs.ErrNotExist) && err == nil {
-			err = os.Chtimes(path, time.Time{}, time.Unix(0, 0)) // No task has run on a new node.
+		if errors.Is(readErr, fs.ErrNotExist) && err == nil && isInitial {
+			err = os.Chtimes(path, time.Time{}, time.Unix(0, 0))
 		}
 		if err != nil {
 			return time.Time{}, err
@@ -55,6 +66,7 @@ func (m *Manager) FindHostChange() (lastChange time.Time, err error) {
 	for _, directory := range m.config.ToolDirectories {
 		roots = append(roots, resolveHostPath(directory))
 	}
+	var fixedFiles []byte
 	for _, root := range roots {
 		var hiddenPaths []string
 		for _, path := range toAbsolutePaths(append([]string{m.config.Directory}, m.config.PrivatePaths...)) {
@@ -62,15 +74,23 @@ func (m *Manager) FindHostChange() (lastChange time.Time, err error) {
 				hiddenPaths = append(hiddenPaths, resolved)
 			}
 		}
-		change, err := findTreeChange(root, hiddenPaths, start)
+		state, err := findTreeChange(root, hiddenPaths, start)
 		if err != nil {
 			return lastChange, err
 		}
-		if change.After(lastChange) {
-			lastChange = change
+		if state.lastChange.After(lastChange) {
+			lastChange = state.lastChange
+		}
+		if state.fixedFileSum != 0 {
+			fixedFiles = fmt.Appendln(fixedFiles, state.fixedFileSum, root)
 		}
 	}
-	return lastChange, nil
+	// Such files may have changed at any time before the walk that first saw them as they are.
+	change, err := m.recordState(fixedFilesRecordName, fixedFiles, len(fixedFiles) == 0)
+	if change.After(lastChange) {
+		lastChange = change
+	}
+	return lastChange, err
 }
 
 func resolveHostPath(path string) string {
@@ -88,25 +108,44 @@ func expandPatterns(patterns []string) (paths []string) {
 	return paths
 }
 
+// treeState is the result of a walk.
+type treeState struct {
+	// lastChange is the latest ctime, which no installer can preserve.
+	lastChange time.Time
+	// fixedFileSum covers the entries for which hasFixedTimes is true.
+	fixedFileSum uint64
+}
+
 // treeScan is the latest walk of one tree. All callers that waited for it share it.
 type treeScan struct {
-	mutex             sync.Mutex
-	start, lastChange time.Time
+	mutex sync.Mutex
+	start time.Time
+	state treeState
+}
+
+// minValidChangeTime is later than the constants that reproducible images have.
+var minValidChangeTime = time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// hasFixedTimes reports whether the file system of path takes its ctimes from an image. Tests replace it.
+var hasFixedTimes = func(path string) bool {
+	var status unix.Statfs_t
+	types := []int64{unix.SQUASHFS_MAGIC, unix.EROFS_SUPER_MAGIC_V1, unix.CRAMFS_MAGIC, unix.ISOFS_SUPER_MAGIC}
+	return unix.Statfs(path, &status) == nil && slices.Contains(types, status.Type)
 }
 
 // treeScans holds a *treeScan by its root and hidden paths.
 var treeScans sync.Map
 
-// findTreeChange returns the latest ctime, which no installer can preserve, in a walk that began after minStart.
-func findTreeChange(root string, hiddenPaths []string, minStart time.Time) (lastChange time.Time, err error) {
+// findTreeChange returns the result of a walk that began after minStart.
+func findTreeChange(root string, hiddenPaths []string, minStart time.Time) (state treeState, err error) {
 	stored, _ := treeScans.LoadOrStore(fmt.Sprintf("%q %q", root, hiddenPaths), &treeScan{})
 	scan := stored.(*treeScan)
 	scan.mutex.Lock()
 	defer scan.mutex.Unlock()
 	if scan.start.After(minStart) {
-		return scan.lastChange, nil
+		return scan.state, nil
 	}
-	start := time.Now()
+	start, isFixedByDevice := time.Now(), map[uint64]bool{}
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
@@ -120,13 +159,20 @@ func findTreeChange(root string, hiddenPaths []string, minStart time.Time) (last
 		case slices.Contains(hiddenPaths, path) && entry.IsDir():
 			return fs.SkipDir
 		}
-		if change := time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix()); change.After(lastChange) {
-			lastChange = change
+		status := info.Sys().(*syscall.Stat_t)
+		if _, isKnown := isFixedByDevice[status.Dev]; !isKnown && entry.Type() != fs.ModeSymlink {
+			isFixedByDevice[status.Dev] = hasFixedTimes(path)
+		}
+		if change := time.Unix(status.Ctim.Unix()); isFixedByDevice[status.Dev] || change.Before(minValidChangeTime) {
+			description := fmt.Appendln(nil, path, status.Ino, status.Mode, status.Size, status.Mtim)
+			state.fixedFileSum = checksum.Update(state.fixedFileSum, description)
+		} else if change.After(state.lastChange) {
+			state.lastChange = change
 		}
 		return nil
 	})
 	if err == nil {
-		scan.start, scan.lastChange = start, lastChange
+		scan.start, scan.state = start, state
 	}
-	return lastChange, err
+	return state, err
 }

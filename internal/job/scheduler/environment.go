@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,22 +18,28 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-const hostWaitingReason = "the nodes check whether their programs have changed since the earlier job"
+const (
+	hostWaitingReason = "the nodes check whether their programs have changed since the earlier job"
+	// silentNodeTimeout lets a node restart before its files count as changed.
+	silentNodeTimeout = 10 * time.Second
+	// unknownChange is later than any job.
+	unknownChange = math.MaxInt64
+)
 
 // prepareEnvironment runs the init command if there is one. It returns the job's record without the IDs of the earlier
 // jobs whose results it must not reuse.
-func (r *runner) prepareEnvironment() (*jobpb.Record, error) {
-	findHostChange := sync.OnceValue(r.findHostChange)
-	reused, err := r.getComparableRecord(r.initial.Plan.ReusedJobId, findHostChange)
+func (r *runner) prepareEnvironment(changes service.HostChanges) (*jobpb.Record, error) {
+	reused, err := r.getComparableRecord(r.initial.Plan.ReusedJobId, changes)
 	if err != nil {
 		return nil, err
 	}
-	retried, err := r.getComparableRecord(r.initial.RetryOfId, findHostChange)
+	retried, err := r.getComparableRecord(r.initial.RetryOfId, changes)
 	if err != nil {
 		return nil, err
 	}
@@ -59,7 +66,8 @@ func (r *runner) prepareEnvironment() (*jobpb.Record, error) {
 }
 
 // getComparableRecord returns nil if there is no job with this ID, or if its programs may have changed since its submission.
-func (r *runner) getComparableRecord(id string, findHostChange func() int64) (record *jobpb.Record, err error) {
+// That compares two clocks, and covers the nodes that made none of its results. ListReusableOutputs covers the others exactly.
+func (r *runner) getComparableRecord(id string, changes service.HostChanges) (record *jobpb.Record, err error) {
 	if id == "" {
 		return nil, nil
 	}
@@ -68,33 +76,39 @@ func (r *runner) getComparableRecord(id string, findHostChange func() int64) (re
 	} else if err != nil {
 		return nil, err
 	}
-	plan := r.initial.Plan
-	phases := jobplan.ListPhases(plan, 0)
-	if plan.Init != "" {
-		phases = append(phases, jobplan.InitPhase)
-	}
-	usesHost := slices.ContainsFunc(phases, func(phase uint32) bool {
-		image := jobplan.GetPhaseImage(plan, phase)
-		return image.GetDigest() == "" || image.IsOnHost
-	})
-	if usesHost && findHostChange() >= record.SubmittedUnixMs {
-		return nil, nil
+	for _, change := range changes {
+		if change >= record.SubmittedUnixMs {
+			return nil, nil
+		}
 	}
 	return record, nil
 }
 
-// findHostChange returns the Unix time in milliseconds of the last change on any live node that can run the job's tasks.
-// It returns the latest possible time if that is unknown, as after a cancel.
-func (r *runner) findHostChange() int64 {
+// findHostChanges asks each node that can run the job's tasks, now or after its cordon. It returns nil if the job reuses
+// nothing, or does not use the host.
+func (r *runner) findHostChanges() service.HostChanges {
+	plan := r.initial.Plan
+	if plan.ReusedJobId+r.initial.RetryOfId == "" || !jobplan.UsesHost(plan) {
+		return nil
+	}
+	nodes := slices.DeleteFunc(slices.Clone(r.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)), func(node *clusterpb.Node) bool {
+		return jobplan.CountUncordonedSlots(node, jobplan.GetReservation(plan, &jobpb.Task{})) == 0
+	})
+	if len(nodes) == 0 {
+		return service.HostChanges{"": unknownChange}
+	}
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	nodes := r.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)
-	changes := make([]int64, len(nodes)+1)
+	changes := service.HostChanges{}
+	var mutex sync.Mutex
 	var group sync.WaitGroup
-	for index, node := range nodes {
-		if jobplan.CountSlots(node, jobplan.GetReservation(r.initial.Plan, &jobpb.Task{})) > 0 {
-			group.Go(func() { changes[index] = r.queryHostChange(ctx, rpc.NodeID(node.Id)) })
-		}
+	for _, node := range nodes {
+		group.Go(func() {
+			change := r.queryHostChange(ctx, node)
+			mutex.Lock()
+			defer mutex.Unlock()
+			changes[node.Name] = change
+		})
 	}
 	go func() {
 		group.Wait()
@@ -111,20 +125,23 @@ func (r *runner) findHostChange() int64 {
 	}
 	group.Wait()
 	r.post(func() { r.listing.waiting = "" })
-	return slices.Max(changes)
+	return changes
 }
 
-// queryHostChange returns 0 for a node that is down or has no agent, since no task sees its files.
-func (r *runner) queryHostChange(ctx context.Context, node rpc.NodeID) int64 {
-	member := r.objects.Member
-	for member.IsStoreLive(node) {
-		response, err := job.FindHostChangeMethod.Call(ctx, member.GetTransport(), node, &rpc.Empty{})
-		if err == nil || rpc.GetCode(err) == rpc.NotReady {
-			return response.GetUnixMs()
+// queryHostChange returns unknownChange without an answer, because the node may return with other programs during the job.
+func (r *runner) queryHostChange(ctx context.Context, node *clusterpb.Node) int64 {
+	member, id := r.objects.Member, rpc.NodeID(node.Id)
+	for deadline := time.Now().Add(silentNodeTimeout); time.Now().Before(deadline); {
+		if member.IsStoreLive(id) {
+			response, err := job.FindHostChangeMethod.Call(ctx, member.GetTransport(), id, &rpc.Empty{})
+			if err == nil {
+				return response.UnixMs
+			}
 		}
-		if !rpc.IsTransient(err) || wait.Sleep(ctx, tickInterval) != nil {
-			return math.MaxInt64
+		if wait.Sleep(ctx, tickInterval) != nil {
+			return unknownChange
 		}
 	}
-	return 0
+	r.logger.Warn("no result is reused, because a node has not said whether its programs have changed", "job", r.initial.Plan.Id, "node", node.Name)
+	return unknownChange
 }

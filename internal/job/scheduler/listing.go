@@ -46,11 +46,12 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 		scans[shard] = source.NewScan(shard)
 	}
 	go r.runGuarded(func() { r.countInputsAfterPause(ctx, scans) })
-	record, err := r.prepareEnvironment()
+	changes := r.findHostChanges()
+	record, err := r.prepareEnvironment(changes)
 	if err != nil {
 		return err
 	}
-	reusable, err := r.loadReusableOutputs(record)
+	reusable, err := r.loadReusableOutputs(record, changes)
 	if err != nil {
 		return err
 	}
@@ -146,9 +147,9 @@ func (r *runner) countInputsAfterPause(ctx context.Context, scans []table.Scan) 
 }
 
 // loadReusableOutputs waits until the scheduler has memory for the results that the job may reuse, and charges them to the budget.
-func (r *runner) loadReusableOutputs(record *jobpb.Record) (reusable service.ReusableOutputs, err error) {
+func (r *runner) loadReusableOutputs(record *jobpb.Record, changes service.HostChanges) (reusable service.ReusableOutputs, err error) {
 	load := func() (err error) {
-		reusable, err = service.ListReusableOutputs(r.ctx, r.objects.Metadata, record)
+		reusable, err = service.ListReusableOutputs(r.ctx, r.objects.Metadata, record, changes)
 		r.memory.reusableSize.Add(reusable.EstimateSize())
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -44,6 +45,7 @@ type runner struct {
 	memory    *memoryBudget
 	publisher *publish.Publisher
 	timeline  *timeline
+	logger    *slog.Logger
 	// initial is the record as this scheduler claims it. It is never modified.
 	initial *jobpb.Record
 	// abortReason, unless empty, makes the runner fail the job without running a task.

@@ -9,10 +9,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
@@ -239,4 +241,42 @@ func TestKnownBugDirectoryOfInitCannotBeRenamed(t *testing.T) {
 		violation = fmt.Errorf("rename(2) failed: %s", output)
 	}
 	testenv.ExpectBug(t, "N120", violation)
+}
+
+// Only the west node has the directory.
+func TestReuseOnTheHostNeedsTheAnswerOfEachNode(t *testing.T) {
+	t.Parallel()
+	directory := createToolDirectory(t)
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 2, Configure: func(config *node.Config) {
+		if config.Name == "west-storage-1" {
+			config.ToolDirectories = []string{directory}
+		}
+	}}))
+	f.putNumbers(1)
+	spec := f.newSpec(mapPhase("cat"))
+	countReused := func() int64 {
+		status, _ := f.runToEnd(spec, api.JobSucceeded)
+		spec.Reuse = status.ID
+		return status.ReusedCount
+	}
+	countReused()
+	f.cordonWest()
+	require.EqualValues(t, 1, countReused())
+	require.NoError(t, os.WriteFile(directory+"/tool", nil, 0o600))
+	require.Zero(t, countReused())
+	f.cluster.KillNode("west-storage-1")
+	require.Zero(t, countReused())
+}
+
+// The first job's gateway is an hour ahead of the nodes.
+func TestReuseOnTheHostComparesEachNodesOwnClock(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(1)
+	spec := f.newSpec(mapPhase("cat " + f.installTool("version", "old")))
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	f.updateRecord(status.ID, func(record *jobpb.Record) { record.SubmittedUnixMs += time.Hour.Milliseconds() })
+	f.installTool("version", "new")
+	spec.Reuse = status.ID
+	require.Equal(t, "new", f.runJob(spec))
 }

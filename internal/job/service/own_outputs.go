@@ -96,7 +96,7 @@ func findOutputBucket(plan *jobpb.Plan) *clusterpb.Bucket {
 }
 
 // rejectOwnOutputs sets the plan's DestinationDigests. It fails with Invalid if a prefix or glob
-// of snapshot selects an object that a job with one of those digests wrote to that destination.
+// of snapshot selects an object that a job with one of those digests wrote to that destination, or one that this job repeats.
 func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, snapshot *metadata.Snapshot) error {
 	plan := resolved.plan
 	destinations := listDestinations(plan, findOutputBucket(plan))
@@ -118,12 +118,19 @@ func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, 
 				if errors.Is(err, metadata.ErrNoSuchJob) {
 					return nil
 				}
-				if err != nil || !slices.Contains(listDestinationDigests(writer.Plan), plan.DestinationDigests[index]) {
+				if err != nil {
 					return err
 				}
-				return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote with the same INPUT arguments "+
+				agreement := "the same INPUT arguments"
+				if !slices.Contains(listDestinationDigests(writer.Plan), plan.DestinationDigests[index]) {
+					agreement = "the same commands, from inputs that are selected again,"
+					if isRepeated, err := s.repeatsWriter(groupContext, resolved, writer, target, keyByJobID[id]); !isRepeated {
+						return err
+					}
+				}
+				return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote with %s "+
 					"and the same %s; delete that job's outputs, narrow the inputs, or write to a prefix outside them",
-					jobplan.Location{Bucket: target.bucket.Name, Key: keyByJobID[id]}, id, target.flag)
+					jobplan.Location{Bucket: target.bucket.Name, Key: keyByJobID[id]}, id, agreement, target.flag)
 			})
 		}
 		if err := group.Wait(); err != nil {
@@ -131,4 +138,40 @@ func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, 
 		}
 	}
 	return nil
+}
+
+// repeatsWriter reports whether the job has the commands and the destination of writer, which wrote key there, and
+// selects inputs of writer too. One that reads only the outputs is the next round of an iteration.
+func (s *Service) repeatsWriter(
+	ctx context.Context, resolved *resolvedSpec, writer *jobpb.Record, target destination, key string,
+) (bool, error) {
+	plan, hasSameDestination := resolved.plan, strings.HasPrefix(key, target.prefix+writer.Plan.Id+"/")
+	if target.flag == "--publish" {
+		hasSameDestination = writer.Plan.PublishBucket.GetId() == target.bucket.Id && writer.Plan.PublishPrefix == target.prefix
+	}
+	if !hasSameDestination || !slices.Equal(listProvenanceCommands(writer), listProvenanceCommands(&jobpb.Record{Plan: plan})) {
+		return false, nil
+	}
+	for _, argument := range writer.Plan.ShownInputs {
+		coversArgument := func(selector input) bool {
+			return selector.selection.Glob == "" && strings.HasPrefix(argument, selector.String())
+		}
+		if slices.Contains(resolved.arguments, argument) || slices.ContainsFunc(resolved.selectors, coversArgument) {
+			return true, nil
+		}
+	}
+	outputs, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, jobplan.NewNamedKey(plan, target.bucket.Id, key))
+	if err != nil || outputs[0].Object == nil {
+		return false, err
+	}
+	outputs[0].Object.Key = key
+	description, _ := outputs[0].Object.DescribeInput()
+	source, _ := parseLocation(jobplan.FormatInput(description, false))
+	if !slices.ContainsFunc(plan.Buckets, func(bucket *clusterpb.Bucket) bool { return bucket.Name == source.Bucket }) {
+		return false, nil
+	}
+	named := jobplan.NewNamedKey(plan, jobplan.FindBucketID(plan, source.Bucket), source.Key)
+	named.MayBeUnpinned = true
+	sources, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, named)
+	return err == nil && sources[0].Object != nil, err
 }

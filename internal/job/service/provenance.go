@@ -56,6 +56,7 @@ func getProvenancePlan(plan *jobpb.Plan) *jobpb.Plan {
 		AssetSummaries: plan.AssetSummaries, PieceSize: plan.PieceSize, RecordLineCount: plan.RecordLineCount,
 		Images: plan.Images, PhaseSettings: plan.PhaseSettings, HeaderLineCount: plan.HeaderLineCount,
 		SplitFormat: plan.SplitFormat, SplitLacksHeader: plan.SplitLacksHeader, DestinationDigests: listDestinationDigests(plan),
+		ShownInputs: plan.ShownInputs, OmittedInputCount: plan.OmittedInputCount,
 	}
 	for _, assignment := range plan.Environment {
 		kept.Environment = append(kept.Environment, truncateText(assignment, maxProvenanceBytes))

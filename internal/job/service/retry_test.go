@@ -83,7 +83,7 @@ func TestReusedOutputIsReadWhereItsCopiesHaveMoved(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	f.putNumbers(1)
 	status, _ := f.runToEnd(f.newSpec(mapPhase(storedOutput), reducePhase("cat", 1)), api.JobSucceeded)
-	reusable, err := service.ListReusableOutputs(t.Context(), f.objects.Metadata, &jobpb.Record{Plan: f.getRecord(status.ID).Plan, RetryOfId: status.ID})
+	reusable, err := service.ListReusableOutputs(t.Context(), f.objects.Metadata, &jobpb.Record{Plan: f.getRecord(status.ID).Plan, RetryOfId: status.ID}, nil)
 	require.NoError(t, err)
 	var reused jobpb.ReusedOutput
 	require.NoError(t, reused.UnmarshalVT(reusable[jobplan.ComputeTaskKey(f.getURL("in/000"), 0)]))

@@ -82,6 +82,11 @@ func (s *Service) authorizeReuse(ctx context.Context, user *clusterpb.User, id s
 	return err
 }
 
+// HostChanges has, by node name, when a file that tasks on the host can see last changed, in Unix milliseconds of that node's clock.
+type HostChanges map[string]int64
+
+var errHostChanged = errors.New("a node's files have changed since one of its results")
+
 // ReusableOutputs holds the results that a job may take over, by jobplan.GetReuseKey, each as an encoded jobpb.ReusedOutput.
 type ReusableOutputs map[string][]byte
 
@@ -95,7 +100,10 @@ func (r ReusableOutputs) EstimateSize() (size int64) {
 }
 
 // ListReusableOutputs returns the results with an intact stdout of the jobs that record reuses and retries. Nodes check their files.
-func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *jobpb.Record) (ReusableOutputs, error) {
+// It returns none if a node's files have changed since it made one of them.
+func ListReusableOutputs(
+	ctx context.Context, records *metadata.Client, record *jobpb.Record, changes HostChanges,
+) (ReusableOutputs, error) {
 	reusable := ReusableOutputs{}
 	for _, id := range []string{record.Plan.ReusedJobId, record.RetryOfId} {
 		if id == "" {
@@ -104,8 +112,11 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 		previous, err := job.GetRecord(ctx, records, id)
 		if err == nil && !previous.Removed && canReuseResults(previous.Plan, record.Plan) {
 			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error {
-				return reusable.addRows(previous, rows)
+				return reusable.addRows(previous, rows, changes)
 			})
+		}
+		if errors.Is(err, errHostChanged) {
+			return ReusableOutputs{}, nil
 		}
 		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
 			return nil, err
@@ -114,7 +125,7 @@ func ListReusableOutputs(ctx context.Context, records *metadata.Client, record *
 	return reusable, nil
 }
 
-func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult) error {
+func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult, changes HostChanges) error {
 	plan := record.Plan
 	for _, row := range rows {
 		if row.Output == nil {
@@ -127,6 +138,9 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 		// Earlier versions took for successes some tasks that had crashed, read a damaged input, lost a link or cut a record.
 		if result.FormatVersion < format.Version4 {
 			continue
+		}
+		if result.HostUnixMs != 0 && changes[result.NodeName] >= result.HostUnixMs {
+			return errHostChanged
 		}
 		key := jobplan.GetReuseKey(row.Task, result.Row)
 		result.Row = nil // The task has its own.
