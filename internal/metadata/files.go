@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/credit"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -107,6 +108,23 @@ func (c *Client) ListReservingJobs(ctx context.Context) ([]string, error) {
 		ids[reservation.JobId] = true
 	}
 	return slices.Sorted(maps.Keys(ids)), err
+}
+
+// ListReservedFiles returns the files of a job's phase that are reserved, and so not linked yet. Before format version 5 it returns none.
+func (c *Client) ListReservedFiles(ctx context.Context, jobID string, phase uint32) (files []*metadatapb.StagedFile, _ error) {
+	if format.GetActive() < format.Version5 {
+		return nil, nil
+	}
+	query := newTableQuery(metadatapb.Table_TABLE_RESERVATIONS)
+	query.ReservingJobId = jobID
+	reservationsByShard, err := collectAllShards(ctx, c, query, (*metadatapb.Answer).GetReservations)
+	for _, reservation := range slices.Concat(reservationsByShard...) {
+		for index := 0; index < len(reservation.Files) && reservation.Phase == phase && err == nil; index++ {
+			files = append(files, &metadatapb.StagedFile{})
+			err = files[len(files)-1].UnmarshalVT(reservation.Files[index])
+		}
+	}
+	return files, err
 }
 
 // encodedFile is an element of metadatapb.FileBatch.Files.

@@ -34,7 +34,7 @@ func newPager(shardID uint32, query *metadatapb.Query) *pager {
 func (c *Client) fetchPage(ctx context.Context, p *pager, limit int) (*metadatapb.Answer, error) {
 	answer, err := c.runPageQuery(ctx, &metadatapb.Query{
 		Shard: p.shard, MinimumIndex: p.minimumIndex, Cursor: p.cursor, Limit: uint32(limit), Operation: p.query.Operation,
-		IsReconciliation: p.query.IsReconciliation,
+		IsReconciliation: p.query.IsReconciliation, ReservingJobId: p.query.ReservingJobId,
 	})
 	if err != nil {
 		return nil, err

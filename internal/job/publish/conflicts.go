@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
+	"slices"
 	"strings"
 
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -108,8 +111,26 @@ func (p *Publisher) isPredecessorFile(ctx context.Context, origin *metadatapb.Pr
 	return true, nil
 }
 
-// checkOutputKeys detects that the stdout of the input KEY/NAME has the key of the file NAME of the input KEY.
+// isAmongOutputs reports whether a published key may be that of the stdout of one of the job's tasks.
+func (p *Publisher) isAmongOutputs(key string) bool {
+	name, isInRoot := strings.CutPrefix(key, jobplan.GetOutputRoot(p.plan))
+	if !isInRoot || p.plan.PublishBucket.Id != p.plan.OutputBucket.GetId() {
+		return false
+	}
+	isDirectory := func(bucket *clusterpb.Bucket) bool { return strings.HasPrefix(name, bucket.Name+"/") }
+	return taskNamePattern.MatchString(strings.TrimSuffix(name, p.plan.OutputSuffix)) || slices.ContainsFunc(p.plan.Buckets, isDirectory)
+}
+
+var taskNamePattern = regexp.MustCompile(`^(reduce-|` + jobplan.TaskNamePrefix + `)[0-9]+$`)
+
+// checkOutputKeys detects a file that has the key of a stdout. Without --publish, the stdout of the input KEY/NAME has
+// that of the file NAME of the input KEY.
 func (p *Publisher) checkOutputKeys(ctx context.Context, files []*targetFile) error {
+	for _, file := range files {
+		if p.plan.PublishBucket != nil && p.isAmongOutputs(file.Key) {
+			_ = p.recordConflict(file, newConflictError(file, "lies among the keys of the job's stdout outputs"))
+		}
+	}
 	hasInputKeys := p.plan.PublishBucket == nil && p.plan.Table == nil
 	if !hasInputKeys || len(files) == 0 || files[0].publication.stage > 0 {
 		return nil

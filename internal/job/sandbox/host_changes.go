@@ -123,9 +123,6 @@ type treeScan struct {
 	state treeState
 }
 
-// minValidChangeTime is later than the constants that reproducible images have.
-var minValidChangeTime = time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)
-
 // hasFixedTimes reports whether the file system of path takes its ctimes from an image. Tests replace it.
 var hasFixedTimes = func(path string) bool {
 	var status unix.Statfs_t
@@ -163,7 +160,7 @@ func findTreeChange(root string, hiddenPaths []string, minStart time.Time) (stat
 		if _, isKnown := isFixedByDevice[status.Dev]; !isKnown && entry.Type() != fs.ModeSymlink {
 			isFixedByDevice[status.Dev] = hasFixedTimes(path)
 		}
-		if change := time.Unix(status.Ctim.Unix()); isFixedByDevice[status.Dev] || change.Before(minValidChangeTime) {
+		if change := time.Unix(status.Ctim.Unix()); isFixedByDevice[status.Dev] {
 			description := fmt.Appendln(nil, path, status.Ino, status.Mode, status.Size, status.Mtim)
 			state.fixedFileSum = checksum.Update(state.fixedFileSum, description)
 		} else if change.After(state.lastChange) {

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"context"
 	"sync"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // startMetadataCluster starts a cluster in which no task can run.
@@ -22,6 +24,9 @@ func startMetadataCluster(t *testing.T) (*object.Service, *clustertest.Cluster) 
 	cluster := clustertest.New(t, clustertest.Options{GatewaysPerSite: 1, StorageNodesPerSite: 1, TaskMillicores: 1000, Setup: func(node *clustertest.Node) {
 		records := metadata.NewClient(node.Member, node.Logger)
 		node.AddCleanup(records.Close)
+		job.FindHostChangeMethod.Handle(node.Transport, func(context.Context, rpc.NodeID, *rpc.Empty) (*jobpb.HostChange, error) {
+			return &jobpb.HostChange{}, nil
+		})
 		if node.Host != nil {
 			server, err := metadata.NewServer(node.Host, records, nil, node.Logger)
 			require.NoError(t, err)

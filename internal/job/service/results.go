@@ -22,7 +22,7 @@ import (
 )
 
 // ScanResults visits the inputs' results in input order and then the reduce tasks'. For
-// a running job it visits the results that have been committed.
+// a running job it visits the results that have been committed, and whose files exist.
 func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id string, failedOnly bool, visit func(*api.TaskResult) error) error {
 	record, err := s.getVisibleRecord(ctx, user, id)
 	if err != nil || !hasStarted(record) {
@@ -30,8 +30,12 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 	}
 	for stage := range uint32(len(record.Plan.Stages)) {
 		var rowCount int64
-		err := shuffle.ScanRows(ctx, s.objects.Metadata, id, stage, false, func(rows []*metadatapb.TaskResult) error {
-			rowCount += int64(len(rows))
+		err := shuffle.ScanRows(ctx, s.objects.Metadata, id, stage, false, func(rows []*metadatapb.TaskResult) (err error) {
+			if rowCount += int64(len(rows)); !job.HasEnded(record) && !failedOnly {
+				if rows, err = s.selectLinkedRows(ctx, id, stage, rows); err != nil {
+					return err
+				}
+			}
 			for _, row := range rows {
 				isWithdrawn := jobresult.IsWithdrawnRow(record.WithdrawnTaskHashes, stage, row)
 				if failedOnly && !row.Failed && !isWithdrawn {

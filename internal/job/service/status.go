@@ -106,8 +106,12 @@ func (s *Service) countProgress(ctx context.Context, user *clusterpb.User, id st
 	if err != nil {
 		return nil, err
 	}
+	publishingCount, err := s.countPublishingTasks(ctx, id)
+	if err != nil {
+		return nil, err
+	}
 	status := s.formatStatus(record)
-	status.SucceededCount, status.FailedCount = counts[0].Succeeded, counts[0].Failed
+	status.SucceededCount, status.FailedCount = max(0, counts[0].Succeeded-publishingCount), counts[0].Failed
 	status.Waiting = cmp.Or(job.DescribeSiteOutage(s.objects.Member), "a scheduler is taking over the job")
 	if status.InputCount == 0 || status.InputCountIsLowerBound {
 		inputs, err := s.describeInputs(ctx, record.Plan, nil)

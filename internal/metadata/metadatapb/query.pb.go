@@ -211,6 +211,8 @@ type Query struct {
 	Limit  uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
 	// scan_copies only: a storage node compares its store with the shard. It repeats a refused page without a limit.
 	IsReconciliation bool `protobuf:"varint,580,opt,name=is_reconciliation,json=isReconciliation,proto3" json:"is_reconciliation,omitempty"`
+	// TABLE_RESERVATIONS only: selects this job's, each with the files that are still reserved. Since format version 5.
+	ReservingJobId string `protobuf:"bytes,581,opt,name=reserving_job_id,json=reservingJobId,proto3" json:"reserving_job_id,omitempty"`
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*Query_GetObjects
@@ -302,6 +304,13 @@ func (x *Query) GetIsReconciliation() bool {
 		return x.IsReconciliation
 	}
 	return false
+}
+
+func (x *Query) GetReservingJobId() string {
+	if x != nil {
+		return x.ReservingJobId
+	}
+	return ""
 }
 
 func (x *Query) GetOperation() isQuery_Operation {
@@ -1858,14 +1867,14 @@ var File_internal_metadata_metadatapb_query_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
-	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a+internal/metadata/metadatapb/recovery.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xfe\n" +
-	"\n" +
+	"(internal/metadata/metadatapb/query.proto\x12\x0fmobula.metadata\x1a\x1finternal/blob/blobpb/blob.proto\x1a*internal/metadata/metadatapb/records.proto\x1a+internal/metadata/metadatapb/recovery.proto\x1a*internal/metadata/metadatapb/command.proto\x1a(internal/metadata/metadatapb/state.proto\"\xa9\v\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12#\n" +
 	"\rminimum_index\x18\x02 \x01(\x04R\fminimumIndex\x12\x16\n" +
 	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12,\n" +
-	"\x11is_reconciliation\x18\xc4\x04 \x01(\bR\x10isReconciliation\x12;\n" +
+	"\x11is_reconciliation\x18\xc4\x04 \x01(\bR\x10isReconciliation\x12)\n" +
+	"\x10reserving_job_id\x18\xc5\x04 \x01(\tR\x0ereservingJobId\x12;\n" +
 	"\vget_objects\x18\x05 \x01(\v2\x18.mobula.metadata.KeyListH\x00R\n" +
 	"getObjects\x12A\n" +
 	"\flist_objects\x18\x06 \x01(\v2\x1c.mobula.metadata.ListObjectsH\x00R\vlistObjects\x12;\n" +

@@ -114,10 +114,7 @@ func (q *queryRun) scanTable(table metadatapb.Table) {
 	case metadatapb.Table_TABLE_RECOVERY:
 		q.readRecovery()
 	case metadatapb.Table_TABLE_RESERVATIONS:
-		q.answer.Reservations = scanRows[metadatapb.Reservation](q, tableReservation)
-		for _, reservation := range q.answer.Reservations {
-			reservation.Files = nil
-		}
+		q.scanReservations()
 	case metadatapb.Table_TABLE_UPLOADS:
 		q.scanPrefixPage([]byte{tableUpload}, q.addUpload)
 	default:

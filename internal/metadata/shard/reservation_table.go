@@ -152,3 +152,25 @@ func (m *Machine) saveReservations() {
 	}
 	m.changedGroups = nil
 }
+
+// scanReservations answers TABLE_RESERVATIONS.
+func (q *queryRun) scanReservations() {
+	q.scanPrefixPage([]byte{tableReservation}, func(key, value []byte) {
+		row := decodeRow[metadatapb.Reservation](&q.rowReader, key, value)
+		files, states := row.Files, row.FileStates
+		if row.Files = nil; q.query.ReservingJobId != "" {
+			if row.JobId != q.query.ReservingJobId || len(key) != numberKeySize {
+				return
+			}
+			if later := getRow[metadatapb.Reservation](&q.rowReader, makeKey(tableReservation, parseNumber(key), fileStatesSuffix)); later != nil {
+				states = later.FileStates
+			}
+			for index, state := range states {
+				if state&fileHasEnded == 0 {
+					row.Files = append(row.Files, files[index])
+				}
+			}
+		}
+		q.answer.Reservations = append(q.answer.Reservations, row)
+	})
+}

@@ -257,3 +257,12 @@ func TestLinkedFileKeepsTheTimeOfItsTask(t *testing.T) {
 	linked := s.findObject("a")
 	require.Equal(t, []int64{1000, 2000}, []int64{linked.ModifiedUnixMs, linked.ClockUnixMs})
 }
+
+func TestOutputWaitsForTheReservationOfItsKey(t *testing.T) {
+	s, batch := newReservationScenario(t, "a"), newFileBatch("a")
+	commit := encodeBatch(newResult(1))
+	batch.Files[0].Key = string(commit.GetCommitBatch().Naming.AppendOutputKey(nil, formatTask(1), ""))
+	s.applyOperation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: "job"}})
+	require.Nil(t, s.reserveFiles(batch))
+	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_DEFERRED}, s.applyOperation(commit).GetResultCodes())
+}

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -165,10 +166,11 @@ func (w *batchApplier) flushRow() {
 }
 
 // putOutput writes the record of result's output. With CODE_DEFERRED the result must be sent again,
-// because its key has a staged write, and one key may not delay the others of the batch.
+// because its key has a staged write or a reservation, and one key may not delay the others of the batch.
 func (w *batchApplier) putOutput(result *metadatapb.NewResult, getObject func(key []byte) *metadatapb.Object) metadatapb.Code {
 	w.key = w.request.Naming.AppendOutputKey(w.key[:numberKeySize], result.Task, result.OutputName)
-	if w.pending.queues[objectKey{w.bucket.Id, string(w.key[numberKeySize:])}] != nil {
+	key := objectKey{w.bucket.Id, string(w.key[numberKeySize:])}
+	if w.pending.queues[key] != nil || w.reservations[key] != nil && w.HasVersion(format.Version5) {
 		return metadatapb.Code_CODE_DEFERRED
 	}
 	if !result.Blob.IsInline() {
