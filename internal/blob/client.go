@@ -16,7 +16,11 @@ const (
 	minWindowChunks   = 2
 	maxWindowChunks   = 32
 	sharedWindowBytes = 64 << 20
+	// putTimeout is the longest time for which a writer waits for a small copy, object.RequestTimeout. One that is still queued then is not sent.
+	putTimeout = 8 * time.Second
 )
+
+var expiringPutMethod = putMethod.WithQueueTimeout(putTimeout)
 
 // Client reaches the stores of all nodes. Every write is idempotent, and durable when it returns.
 type Client struct {
@@ -28,6 +32,8 @@ type Client struct {
 
 	// incarnations maps an rpc.NodeID to the incarnation in its latest acknowledgement.
 	incarnations sync.Map
+	// answerTimes maps an rpc.NodeID to the time of its latest answer to small copies.
+	answerTimes sync.Map
 
 	writeWindowBytes, readWindowBytes atomic.Int64
 	// nodeWindows maps an rpc.NodeID to its *nodeWindow. lastPutTime is that of the last small copy.
@@ -58,7 +64,10 @@ func (c *Client) StartPut(node rpc.NodeID, id *blobpb.WriteID, data []byte, chec
 func (c *Client) StartPuts(node rpc.NodeID, copies []*blobpb.SmallCopy, done func(index int, incarnation uint64, err error)) {
 	count := len(copies)
 	c.lastPutTime.Store(new(time.Now()))
-	putMethod.Start(c.transport, node, &blobpb.PutRequest{Copies: copies}, func(response *blobpb.BatchResponse, err error) {
+	expiringPutMethod.Start(c.transport, node, &blobpb.PutRequest{Copies: copies}, func(response *blobpb.BatchResponse, err error) {
+		if err == nil {
+			c.answerTimes.Store(node, time.Now())
+		}
 		if err == nil && len(response.Results) != count {
 			err = rpc.Errorf(rpc.Internal, "node %v answered %d copies with %d results", c.getNodeName(node), count, len(response.Results))
 		}
@@ -74,6 +83,12 @@ func (c *Client) StartPuts(node rpc.NodeID, copies []*blobpb.SmallCopy, done fun
 			done(index, result.Incarnation, decodeResultError(result))
 		}
 	})
+}
+
+// HasAnsweredSince reports whether node has answered any small copy after start.
+func (c *Client) HasAnsweredSince(node rpc.NodeID, start time.Time) bool {
+	answerTime, found := c.answerTimes.Load(node)
+	return found && answerTime.(time.Time).After(start)
 }
 
 // Range is a range of one copy. Length is at most MaxSmallSize.

@@ -1,5 +1,5 @@
 // Package link emulates the wide-area links between sites: it relays TCP
-// connections with a delay, and silently holds their traffic during a cut.
+// connections with a delay and a limited rate, and silently holds their traffic during a cut.
 //
 // Holding is what TCP shows an application when packets are dropped: nothing
 // arrives and nothing fails, and if the cut heals before either end gives up,
@@ -42,6 +42,9 @@ type Emulator struct {
 	mutex sync.Mutex
 	delay time.Duration
 	cuts  map[Direction]bool
+	// bytesPerSecond is 0 without a limit. idleTimes has the time at which each link will have carried its bytes.
+	bytesPerSecond int
+	idleTimes      map[Direction]time.Time
 	// changed is closed when cuts is replaced.
 	changed chan struct{}
 }
@@ -51,6 +54,31 @@ func (e *Emulator) SetRoundTrip(roundTrip time.Duration) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.delay = roundTrip / 2
+}
+
+// SetBandwidth sets the rate that all connections from one site to another share. Zero removes the limit.
+func (e *Emulator) SetBandwidth(bytesPerSecond int) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.bytesPerSecond, e.idleTimes = bytesPerSecond, map[Direction]time.Time{}
+}
+
+// packetSize is the turn of one connection on a link with a limited rate.
+const packetSize = 16 << 10
+
+// WaitForBandwidth waits until the link has carried byteCount bytes. Connections take turns, as those of TCP share a bottleneck.
+func (e *Emulator) WaitForBandwidth(ctx context.Context, from, to Endpoint, byteCount int) {
+	for direction := (Direction{from.Site, to.Site}); byteCount > 0 && from.Site != to.Site && ctx.Err() == nil; byteCount -= packetSize {
+		e.mutex.Lock()
+		if e.bytesPerSecond == 0 {
+			e.mutex.Unlock()
+			return
+		}
+		delay := max(time.Until(e.idleTimes[direction]), 0) + time.Duration(min(byteCount, packetSize))*time.Second/time.Duration(e.bytesPerSecond)
+		e.idleTimes[direction] = time.Now().Add(delay)
+		e.mutex.Unlock()
+		time.Sleep(delay)
+	}
 }
 
 // SetCuts replaces the set of directions that carry no traffic.

@@ -32,6 +32,7 @@ func (e *Emulator) relayDirection(ctx context.Context, source, destination net.C
 	}
 	for next := range chunks {
 		timer.sleepUntil(next.arrival)
+		e.WaitForBandwidth(ctx, from, to, len(next.data))
 		if e.WaitUntilOpen(ctx, from, to) != nil || len(next.data) == 0 {
 			return
 		}

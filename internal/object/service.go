@@ -27,6 +27,7 @@ import (
 	"github.com/mobula-store/mobula/internal/checksum/md5lanes"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
+	"github.com/mobula-store/mobula/internal/retry"
 )
 
 const (
@@ -54,6 +55,8 @@ type Service struct {
 	usage        *usageTracker
 	logger       *slog.Logger
 	storeLatency latencyEstimate
+	storeWindow  storeWindow
+	hedgeBudget  retry.Budget
 	batcher      *copyBatcher
 	hasher       md5lanes.Hasher
 	// nodeIncarnations maps each node that was sent a small copy to the incarnation in its heartbeats at that time.

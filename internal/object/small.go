@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -16,6 +17,8 @@ const (
 	hedgeLatencyFactor = 3
 	minHedgeDelay      = 100 * time.Millisecond
 	maxHedgeDelay      = 2 * time.Second
+	// A hedge costs one token of the budget for each bytesPerHedgeToken that it has begun.
+	bytesPerHedgeToken = 32 << 10
 	// maxCopiesInFlight bounds one blob's unanswered copies, hedges included.
 	maxCopiesInFlight = 8
 	// A node that is storing more than maxHedgedOutputSize bytes of job outputs has caused their delay itself, and hedges
@@ -52,73 +55,108 @@ type smallStore struct {
 	outcomes chan copyOutcome
 	// nodeErr is the last error that a node returned, and placementErr the current one of placement.
 	nodeErr, placementErr error
+	startTime             time.Time
+	hasHedged             bool
 }
 
-// storeSmall sends data to a node in each site, replaces a node that fails, and hedges one that is slow.
+// storeSmall waits for room in the service's window, and makes data durable in every data site.
 // Unless staged is nil, it stages the record beside the first copies, and aborts that if one of them fails or is slow.
 func (c *copySet) storeSmall(ctx context.Context, data []byte, checksum uint64, preferred []rpc.NodeID, staged *stagedWrite) (*blobpb.Blob, error) {
-	store := smallStore{copySet: c, data: data, checksum: checksum, outcomes: make(chan copyOutcome, maxCopiesInFlight)}
 	c.excluded = nil
-	start, hedgeDelay := time.Now(), c.service.storeLatency.getHedgeDelay()
+	window, size := &c.service.storeWindow, int64(len(data))
+	backlogBytes, err := window.reserveBytes(ctx, size)
+	if err != nil {
+		_, placementErr := c.chooseNodes(size, nil)
+		return nil, cmp.Or(placementErr, err)
+	}
+	store := smallStore{copySet: c, data: data, checksum: checksum, outcomes: make(chan copyOutcome, maxCopiesInFlight), startTime: time.Now()}
+	c.service.hedgeBudget.RecordRequests(store.countHedgeTokens())
+	stored, err := store.storeCopies(ctx, preferred, staged)
+	// An outage says nothing about the path's rate, and neither does a quick failure.
+	if latency := store.chain.getStoreTime().Sub(store.startTime); err == nil || latency > targetStoreLatency && c.areDataSitesReachable() {
+		window.recordLatency(size, backlogBytes, latency)
+	}
+	window.releaseBytes(size)
+	return stored, err
+}
+
+// storeCopies sends the blob to a node in each site, replaces a node that fails, and hedges one that is slow.
+func (s *smallStore) storeCopies(ctx context.Context, preferred []rpc.NodeID, staged *stagedWrite) (*blobpb.Blob, error) {
+	start, hedgeDelay := s.startTime, s.service.storeLatency.getHedgeDelay()
 	hedgeTime := start.Add(hedgeDelay)
-	transport, outputSize := c.service.Member.GetTransport(), &c.service.batcher.outputSize
-	isOutput := len(preferred) == 1 && preferred[0] == transport.Self().ID && c.part.Number == 0
+	transport, outputSize := s.service.Member.GetTransport(), &s.service.batcher.outputSize
+	isOutput := len(preferred) == 1 && preferred[0] == transport.Self().ID && s.part.Number == 0
 	if isOutput {
-		outputSize.Add(int64(len(data)))
-		defer outputSize.Add(-int64(len(data)))
+		outputSize.Add(int64(len(s.data)))
+		defer outputSize.Add(-int64(len(s.data)))
 	}
-	if preferred = c.selectPreferred(preferred); len(c.attempted) > 0 {
-		store.startCopies(preferred)
+	if preferred = s.selectPreferred(preferred); len(s.attempted) > 0 {
+		s.startCopies(preferred)
 	} else {
-		store.startFirstCopies(preferred, staged != nil && c.service.canChainCopies())
+		s.startFirstCopies(preferred, staged != nil && s.service.canChainCopies())
 	}
-	staged.start(ctx, store.chain)
+	staged.start(ctx, s.chain)
 	staged.waitForRecord(ctx)
-	firstNodes := c.attempted
+	firstNodes := s.attempted
 	for {
-		if len(store.inFlight) == 0 && store.placementErr != nil {
-			if err := store.getError(); rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout {
+		if len(s.inFlight) == 0 && s.placementErr != nil {
+			if err := s.getError(); rpc.GetCode(err) == rpc.NoSpace || time.Since(start) > placementTimeout {
 				return nil, err
 			}
 		}
 		var hedge <-chan time.Time
-		if len(store.outcomes) == 0 {
+		if len(s.outcomes) == 0 {
 			hedge = time.After(time.Until(hedgeTime))
 		}
 		select {
-		case outcome := <-store.outcomes:
-			store.inFlight = slices.DeleteFunc(store.inFlight, func(node rpc.NodeID) bool { return node == outcome.node })
+		case outcome := <-s.outcomes:
+			s.inFlight = slices.DeleteFunc(s.inFlight, func(node rpc.NodeID) bool { return node == outcome.node })
 			staged.recordOutcome(outcome)
 			if outcome.err != nil {
-				store.nodeErr, c.excluded = outcome.err, append(c.excluded, outcome.node)
-				store.startCopies(nil)
+				s.nodeErr, s.excluded = outcome.err, append(s.excluded, outcome.node)
+				s.startCopies(nil)
 				continue
 			}
-			c.durable = append(c.durable, outcome.node)
+			s.durable = append(s.durable, outcome.node)
 		case <-hedge:
 			hedgeTime = time.Now().Add(hedgeDelay)
 			staged.abort()
-			if isOutput && outputSize.Load() > maxHedgedOutputSize && store.placementErr == nil && !slices.ContainsFunc(store.inFlight, transport.IsSuspect) {
+			if isOutput && outputSize.Load() > maxHedgedOutputSize && s.placementErr == nil && !slices.ContainsFunc(s.inFlight, transport.IsSuspect) {
 				continue
 			}
-			if store.placementErr != nil {
-				c.excluded = nil // Every node has failed once; they may have recovered.
+			if len(s.inFlight) > 0 && !s.admitHedge(hedgeDelay) {
+				continue
 			}
-			c.excluded = append(c.excluded, store.inFlight...)
-			store.startCopies(nil)
+			if s.placementErr != nil {
+				s.excluded = nil // Every node has failed once; they may have recovered.
+			}
+			s.excluded = append(s.excluded, s.inFlight...)
+			s.startCopies(nil)
 		case <-ctx.Done():
-			return nil, store.getError()
+			return nil, s.getError()
 		}
-		if stored := c.getCompleteBlob(int64(len(data)), checksum); stored != nil {
-			latency := store.chain.getStoreTime().Sub(start)
+		if stored := s.getCompleteBlob(int64(len(s.data)), s.checksum); stored != nil {
+			latency := s.chain.getStoreTime().Sub(start)
 			// The time of a replacement includes the hedge delay, which one paused node would then raise without bound.
-			if slices.Contains(firstNodes, c.durable[len(c.durable)-1]) {
-				c.service.storeLatency.addSample(latency)
+			if slices.Contains(firstNodes, s.durable[len(s.durable)-1]) {
+				s.service.storeLatency.addSample(latency)
 			}
 			slowCopies.addSample(latency)
 			return stored, nil
 		}
 	}
+}
+
+func (s *smallStore) countHedgeTokens() int { return 1 + len(s.data)/bytesPerHedgeToken }
+
+// admitHedge takes tokens, except for the first hedge of a silent node. Behind a congested link every node seems silent.
+func (s *smallStore) admitHedge(hedgeDelay time.Duration) bool {
+	silenceStart := time.Now().Add(-hedgeDelay / 2)
+	isSilent := func(node rpc.NodeID) bool { return !s.service.Blobs.HasAnsweredSince(node, silenceStart) }
+	isFree := !s.hasHedged && slices.ContainsFunc(s.inFlight, isSilent) && !s.service.storeWindow.isCongested()
+	isAdmitted := isFree || s.service.hedgeBudget.TakeTokens(s.countHedgeTokens())
+	s.hasHedged = s.hasHedged || isAdmitted
+	return isAdmitted
 }
 
 func (s *smallStore) newCopy() *blobpb.SmallCopy {
@@ -202,7 +240,12 @@ func (s *smallStore) getError() error {
 	if code := rpc.GetCode(s.nodeErr); code == rpc.NoSpace || code == rpc.Overloaded {
 		return s.nodeErr
 	}
+	isAnswering := func(node rpc.NodeID) bool {
+		return s.service.Blobs.HasAnsweredSince(node, time.Now().Add(-placementTimeout))
+	}
 	switch {
+	case slices.ContainsFunc(s.inFlight, isAnswering) && s.areDataSitesReachable():
+		return rpc.Errorf(rpc.Overloaded, "%w: %d copies were not acknowledged in time", ErrCongested, len(s.inFlight))
 	case s.placementErr != nil && s.nodeErr != nil:
 		return rpc.Errorf(rpc.GetCode(s.placementErr), "%w; last failure: %w", s.placementErr, s.nodeErr)
 	case s.placementErr != nil:

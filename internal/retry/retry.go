@@ -54,22 +54,28 @@ type Budget struct {
 }
 
 // RecordRequest precedes each first attempt.
-func (b *Budget) RecordRequest() {
+func (b *Budget) RecordRequest() { b.RecordRequests(1) }
+
+// RecordRequests is RecordRequest for an attempt that costs as much as count requests.
+func (b *Budget) RecordRequests(count int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.spentCount = max(b.spentCount-tokensPerRequest, 0)
+	b.spentCount = max(b.spentCount-tokensPerRequest*float64(count), 0)
 }
 
 // TakeToken reports whether an early attempt may start.
-func (b *Budget) TakeToken() bool {
+func (b *Budget) TakeToken() bool { return b.TakeTokens(1) }
+
+// TakeTokens is TakeToken for an attempt that costs as much as count requests.
+func (b *Budget) TakeTokens(count int) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
 	b.spentCount, b.refillTime = max(b.spentCount-tokensPerSecond*now.Sub(b.refillTime).Seconds(), 0), now
-	if b.spentCount+1 > maxTokenCount {
+	if b.spentCount+float64(count) > maxTokenCount {
 		refusalCount.Add(1)
 		return false
 	}
-	b.spentCount++
+	b.spentCount += float64(count)
 	return true
 }

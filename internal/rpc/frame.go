@@ -75,6 +75,17 @@ func encodeFrame(frame []byte, header frameHeader, payload encodable) error {
 	return err
 }
 
+// decodeHeader reads the first frameHeaderSize bytes of frame. sizeField may have compressedBit.
+func decodeHeader(frame []byte) (header frameHeader, sizeField uint32) {
+	return frameHeader{
+		kind:    frameKind(frame[4]),
+		code:    Code(frame[5]),
+		method:  binary.LittleEndian.Uint32(frame[6:]),
+		timeout: time.Duration(binary.LittleEndian.Uint32(frame[10:])) * time.Millisecond,
+		callID:  binary.LittleEndian.Uint64(frame[14:]),
+	}, binary.LittleEndian.Uint32(frame)
+}
+
 // frameReader decodes frames. The receiver owns each payload.
 type frameReader struct {
 	source io.Reader
@@ -85,27 +96,18 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return frameHeader{}, nil, err
 	}
-	sizeField := binary.LittleEndian.Uint32(r.header[:])
+	header, sizeField := decodeHeader(r.header[:])
 	size := sizeField &^ compressedBit
 	if size > MaxMessageSize {
 		return frameHeader{}, nil, fmt.Errorf("frame of %d bytes exceeds the limit of %d", size, MaxMessageSize)
 	}
-	callID := binary.LittleEndian.Uint64(r.header[14:])
 	var payload []byte
-	var buffer *chunkpool.Buffer
 	var err error
 	if size == sizeField {
-		payload, buffer = allocatePayload(callID, size)
+		payload, header.buffer = allocatePayload(header.callID, size)
 		_, err = io.ReadFull(r.source, payload)
 	} else {
 		payload, err = readCompressedPayload(r.source, int(size))
 	}
-	return frameHeader{
-		kind:    frameKind(r.header[4]),
-		code:    Code(r.header[5]),
-		method:  binary.LittleEndian.Uint32(r.header[6:]),
-		timeout: time.Duration(binary.LittleEndian.Uint32(r.header[10:])) * time.Millisecond,
-		callID:  callID,
-		buffer:  buffer,
-	}, payload, err
+	return header, payload, err
 }

@@ -35,6 +35,8 @@ type Method[Request, Response any] struct {
 	class Class
 	// callBits are set in the ID of each call.
 	callBits uint64
+	// queueTimeout is set by WithQueueTimeout.
+	queueTimeout time.Duration
 	// audience and authorize are set in authorization.go.
 	audience  audience
 	authorize func(from NodeID, request *Request) error
@@ -57,6 +59,14 @@ func (m *Method[Request, Response]) WithoutPings() *Method[Request, Response] {
 	unmonitored := *m
 	unmonitored.callBits |= unmonitoredCallBit
 	return &unmonitored
+}
+
+// WithQueueTimeout returns the method for which Start fails with Overloaded if the request has waited that long to be sent.
+// An inline handler ignores the timeout; the context of any other ends after it.
+func (m *Method[Request, Response]) WithQueueTimeout(timeout time.Duration) *Method[Request, Response] {
+	limited := *m
+	limited.queueTimeout = timeout
+	return &limited
 }
 
 func decodeMessage[T any](payload []byte, methodName string) (*T, error) {
@@ -108,7 +118,7 @@ func (m *Method[Request, Response]) Call(ctx context.Context, t *Transport, node
 }
 
 // Start encodes and queues request without blocking. done runs exactly once, never on the caller's
-// goroutine, and must not block. There is no timeout other than the failure of the connection.
+// goroutine, and must not block. There is no timeout other than the failure of the connection, and that of WithQueueTimeout.
 func (m *Method[Request, Response]) Start(t *Transport, node NodeID, request *Request, done func(*Response, error)) {
 	err := m.startCall(t, node, 0, any(request).(encodable), func(payload chunkpool.Slice, err error) {
 		done(m.decodeResponse(payload.Data, err))
@@ -123,7 +133,7 @@ func (m *Method[Request, Response]) startCall(
 ) error {
 	connection, err := t.getConnection(node, m.class)
 	if err == nil {
-		_, err = connection.startCall(frameHeader{method: m.id, callID: m.callBits | callBits}, request, complete)
+		_, err = connection.startCall(frameHeader{method: m.id, callID: m.callBits | callBits, timeout: m.queueTimeout}, request, complete)
 	}
 	return err
 }

@@ -44,6 +44,7 @@ type outboundConnection struct {
 func newOutboundConnection(peer *peerState, class Class, slot *atomic.Pointer[outboundConnection]) *outboundConnection {
 	c := &outboundConnection{peer: peer, class: class, slot: slot, queue: peer.transport.newSendQueue(), calls: map[uint64]completion{}}
 	c.ctx, c.cancel = context.WithCancelCause(peer.transport.ctx)
+	c.queue.expireCall = c.expireCall
 	return c
 }
 
@@ -186,6 +187,13 @@ func (c *outboundConnection) removeCall(callID uint64) completion {
 		c.unmonitoredCount--
 	}
 	return complete
+}
+
+func (c *outboundConnection) expireCall(callID uint64, timeout time.Duration) {
+	if complete := c.removeCall(callID); complete != nil {
+		// The queue's writer holds its mutex, and complete may send.
+		go complete(chunkpool.Slice{}, Errorf(Overloaded, "the request to node %s was not sent within its timeout of %v", c.peer.identity.Load().Name, timeout))
+	}
 }
 
 func (c *outboundConnection) hasMonitoredCalls() bool {

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/chunkpool"
 	"github.com/mobula-store/mobula/internal/counter"
@@ -15,6 +16,8 @@ const (
 	// A small buffer holds many frames; a large one holds one frame of up to a 1 MiB chunk.
 	smallBufferSize = 64 << 10
 	largeBufferSize = 1<<20 + smallBufferSize
+	// minExpiryAge spares a connection without a backlog the search for expired requests.
+	minExpiryAge = 100 * time.Millisecond
 )
 
 var (
@@ -48,6 +51,8 @@ func releaseBuffer(buffer []byte) {
 type queuedBuffer struct {
 	frames     []byte
 	attachment chunkpool.Slice
+	// enqueueTime is that of the last frame with a timeout, or zero.
+	enqueueTime time.Time
 }
 
 // sendQueue holds the encoded frames of one connection, in order.
@@ -58,6 +63,8 @@ type sendQueue struct {
 	// wake announces the first frame.
 	wake chan struct{}
 	cork *cork
+	// expireCall fails a call whose request was dropped. Only a queue of requests has it.
+	expireCall func(callID uint64, timeout time.Duration)
 
 	// writeMutex is held for each write to stream, which is nil until writeFrames starts.
 	writeMutex sync.Mutex
@@ -101,7 +108,10 @@ func (q *sendQueue) enqueueFrame(header frameHeader, payload encodable) error {
 		return err
 	}
 	attachment.Buffer.Retain()
-	q.buffers[len(q.buffers)-1].attachment = attachment
+	last := &q.buffers[len(q.buffers)-1]
+	if last.attachment = attachment; header.timeout > 0 {
+		last.enqueueTime = time.Now()
+	}
 	if q.byteCount == 0 && !q.cork.holdQueue(q) {
 		wait.Notify(q.wake)
 	}
@@ -179,6 +189,7 @@ func (q *sendQueue) flush(previous []queuedBuffer) (buffers []queuedBuffer, err 
 	buffers, q.buffers, q.byteCount = q.buffers, previous[:0], 0
 	q.mutex.Unlock()
 	for index, buffer := range buffers {
+		q.dropExpiredRequests(&buffer)
 		if err := q.stream.writeBuffer(buffer.frames, buffer.attachment.Data); err != nil {
 			return nil, err
 		}
@@ -187,4 +198,30 @@ func (q *sendQueue) flush(previous []queuedBuffer) (buffers []queuedBuffer, err 
 		buffers[index] = queuedBuffer{}
 	}
 	return buffers, nil
+}
+
+// dropExpiredRequests removes the requests whose timeout has passed in the queue. They would keep a narrow link busy after their callers have gone.
+func (q *sendQueue) dropExpiredRequests(buffer *queuedBuffer) {
+	if buffer.enqueueTime.IsZero() {
+		return
+	}
+	age := time.Since(buffer.enqueueTime)
+	if age < minExpiryAge {
+		return
+	}
+	kept := buffer.frames[:0]
+	for remaining := buffer.frames; len(remaining) > 0; {
+		header, sizeField := decodeHeader(remaining)
+		size := frameHeaderSize + int(sizeField&^compressedBit)
+		frame := remaining[:min(size, len(remaining))]
+		if remaining = remaining[len(frame):]; header.timeout == 0 || age <= header.timeout {
+			kept = append(kept, frame...)
+			continue
+		}
+		if size > len(frame) { // The attachment is its remainder.
+			buffer.attachment.Data = nil
+		}
+		q.expireCall(header.callID, header.timeout)
+	}
+	buffer.frames = kept
 }
