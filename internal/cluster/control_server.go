@@ -49,6 +49,8 @@ type ControlServer struct {
 
 	trackerMutex sync.Mutex
 	tracker      *tracker
+	// silentSiteCount is the tracker's countSilentSites at its last tick.
+	silentSiteCount atomic.Uint32
 
 	closed     <-chan struct{}
 	cancel     context.CancelFunc
@@ -250,7 +252,7 @@ func (s *ControlServer) handleHeartbeat(from rpc.NodeID, heartbeat *clusterpb.He
 	if heartbeat.Status != nil {
 		s.updateTracker(func(now time.Time) { s.tracker.recordHeartbeat(from, heartbeat, now) })
 	}
-	reply(&clusterpb.HeartbeatResponse{MapVersion: s.machine.getVersion()}, nil)
+	reply(&clusterpb.HeartbeatResponse{MapVersion: s.machine.getVersion(), SilentSiteCount: s.silentSiteCount.Load()}, nil)
 }
 
 func (s *ControlServer) updateTracker(update func(now time.Time)) {
@@ -284,7 +286,10 @@ func (s *ControlServer) runTracker(ctx context.Context) {
 			}
 		}
 		wait.Pause(ctx, trackerTickInterval)
-		s.updateTracker(func(now time.Time) { s.tracker.advanceTick(current.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED), now) })
+		s.updateTracker(func(now time.Time) {
+			s.tracker.advanceTick(current.ListNodes(clusterpb.Role_ROLE_UNSPECIFIED), now)
+			s.silentSiteCount.Store(s.tracker.countSilentSites(current))
+		})
 	}
 }
 

@@ -85,6 +85,10 @@ func (m *Member) computeScaleFactor(nodesPerFactor int) time.Duration {
 	return time.Duration(max(1, len(m.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))/nodesPerFactor))
 }
 
+func (m *Member) computeIntervalFactor() time.Duration {
+	return min(m.computeScaleFactor(nodesPerIntervalFactor), maxIntervalFactor)
+}
+
 // computeAlignedDelay returns the time until the next multiple of interval since the
 // member's creation, so that its periodic tasks share their wakeups.
 func (m *Member) computeAlignedDelay(interval time.Duration) time.Duration {
@@ -93,7 +97,7 @@ func (m *Member) computeAlignedDelay(interval time.Duration) time.Duration {
 
 func (m *Member) runHeartbeats() {
 	for dueTime := time.Now(); ; {
-		intervalFactor := min(m.computeScaleFactor(nodesPerIntervalFactor), maxIntervalFactor)
+		intervalFactor := m.computeIntervalFactor()
 		m.sendHeartbeats(uint32(intervalFactor), dueTime)
 		dueTime = time.Now().Add(m.computeAlignedDelay(heartbeatInterval * intervalFactor))
 		select {
@@ -115,7 +119,7 @@ func (m *Member) sendHeartbeats(intervalFactor uint32, dueTime time.Time) (compl
 	clusterMap := m.GetMap()
 	heartbeat := &clusterpb.Heartbeat{Leaving: sender.leaving, IntervalFactor: intervalFactor}
 	if m.isIdentityRegistered(clusterMap) {
-		heartbeat.Status = &clusterpb.NodeStatus{Node: uint32(m.id), Incarnation: m.incarnation}
+		heartbeat.Status = &clusterpb.NodeStatus{Node: uint32(m.id), Incarnation: m.incarnation, UnreachableSite: m.GetUnreachableSite(m.id)}
 		heartbeat.Status.HeartbeatDelayMilliseconds = sender.delays.GetMilliseconds()
 		heartbeat.Status.ShortPauseCount = sender.pauses.getCount()
 		for _, fill := range sender.statusSources {
@@ -136,7 +140,9 @@ func (m *Member) sendHeartbeats(intervalFactor uint32, dueTime time.Time) (compl
 		heartbeatMethod.Start(m.transport, replica, heartbeat, func(response *clusterpb.HeartbeatResponse, err error) {
 			if err == nil {
 				recordDelay()
-				m.updateSelector(func(selector *sourceSelector) { selector.recordResponse(replica, response.MapVersion) })
+				m.updateSelector(func(selector *sourceSelector) {
+					selector.recordResponse(replica, response.MapVersion, response.SilentSiteCount)
+				})
 			}
 			done <- struct{}{}
 		})

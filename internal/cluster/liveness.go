@@ -39,7 +39,14 @@ func applyLivenessDelta(nodes map[rpc.NodeID]liveness, delta *clusterpb.Liveness
 // isUrgentChange reports whether a change ends a long poll. Other changes travel with the next response.
 func isUrgentChange(previous, next liveness) bool {
 	return previous.live != next.live || previous.status.GetIncarnation() != next.status.GetIncarnation() ||
-		previous.isStoreLive() != next.isStoreLive() || previous.slowness != next.slowness
+		previous.isStoreLive() != next.isStoreLive() || previous.slowness != next.slowness || previous.getUnreachableSite() != next.getUnreachableSite()
+}
+
+func (l liveness) getUnreachableSite() string {
+	if !l.live {
+		return ""
+	}
+	return l.status.GetUnreachableSite()
 }
 
 func (l liveness) isStoreLive() bool { return l.live && l.status.GetStoreProblem() == "" }
@@ -49,8 +56,10 @@ func (m *Member) GetSlowness(node rpc.NodeID) clusterpb.Slowness {
 	return m.view.Load().nodes[node].slowness
 }
 
-// IsSlow reports whether a node should be used only if no other can be.
-func (m *Member) IsSlow(node rpc.NodeID) bool { return m.view.Load().nodes[node].isSlow() }
+// IsSlow reports whether a node should be used only if no other can be: it is slow, or has lost a route.
+func (m *Member) IsSlow(node rpc.NodeID) bool { return m.view.Load().nodes[node].isAvoided() }
+
+func (l liveness) isAvoided() bool { return l.isSlow() || l.getUnreachableSite() != "" }
 
 func (l liveness) isSlow() bool { return l.slowness != clusterpb.Slowness_SLOWNESS_NONE }
 

@@ -43,7 +43,7 @@ type MemberConfig struct {
 	AuditStartUnixMs int64
 	// Seeds are further nodes that can tell that location.
 	Seeds []MetadataNode
-	// DisableWarming opens no connection to a storage node in advance. It lets 1,000 members fit in one test process.
+	// DisableWarming opens no connection in advance, or to check a route. It lets 1,000 members fit in one test process.
 	DisableWarming bool
 }
 
@@ -86,6 +86,10 @@ type Member struct {
 
 	// onceUnassigned is a set of consensus.GroupID, for HostReport.once_unassigned_groups.
 	onceUnassigned sync.Map
+
+	// These are the results of runRouteChecks. unreachableSite holds a string.
+	unreachableSite atomic.Value
+	reachesAllSites atomic.Bool
 
 	heartbeats heartbeatSender
 	refreshes  refreshQueue
@@ -154,6 +158,7 @@ func (m *Member) Start() {
 	m.goroutines.Go(m.runRegistration)
 	m.goroutines.Go(m.runDuplicateDetection)
 	m.goroutines.Go(m.runConnectionWarming)
+	m.goroutines.Go(m.runRouteChecks)
 }
 
 // Close stops the background work. The getters keep returning the last state.
@@ -259,7 +264,7 @@ func (m *Member) storeView(previous *view, clusterMap *Map, nodes map[rpc.NodeID
 	next := &view{clusterMap: clusterMap, nodes: nodes, reachableSites: map[string]bool{}}
 	var slowNodes []rpc.NodeID
 	for id, node := range clusterMap.nodes {
-		if nodes[id].isSlow() {
+		if nodes[id].isAvoided() {
 			slowNodes = append(slowNodes, id)
 		}
 		if known := previous.clusterMap.nodes[id]; known != node {

@@ -92,7 +92,7 @@ func (p *placement) buildTargets() []target {
 		taskCount := float64(state.status.GetRunningTaskCount()) + float64(state.status.GetQueuedTaskCount())
 		load := min(1, taskCount/(saturatedTasksPerCore*max(1, float64(node.TaskMillicores)/1000)))
 		targets[index] = target{id: rpc.NodeID(node.Id), live: state.isStoreLive(), freeBytes: freeBytes, weight: float64(freeBytes) / (1 + load)}
-		targets[index].isInMaintenance, targets[index].isSlow = node.IsInMaintenance(), state.isSlow()
+		targets[index].isInMaintenance, targets[index].isSlow = node.IsInMaintenance(), state.isAvoided()
 		targets[index].extraCopyBytes = ComputeExtraCopySpace(state.status)
 		targets[index].taskOutputBytes = freeBytes - ComputeClientReserve(state.status)
 	}

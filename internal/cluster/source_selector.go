@@ -9,7 +9,7 @@ import (
 const (
 	// responseTimeoutRounds is the number of heartbeat rounds after which a silent replica is unresponsive.
 	responseTimeoutRounds = 2
-	// lagTimeoutRounds is the number of consecutive rounds for which the source's map may be older than another replica's.
+	// lagTimeoutRounds is the number of consecutive rounds for which the source may be behind another replica.
 	lagTimeoutRounds = 3
 )
 
@@ -25,7 +25,15 @@ type sourceSelector struct {
 	lagRounds int
 }
 
-type heartbeatResponse struct{ round, mapVersion uint64 }
+type heartbeatResponse struct {
+	round, mapVersion uint64
+	silentSiteCount   uint32
+}
+
+// isBehind also holds for a replica that has lost its route to a site. Its table would show that whole site as down.
+func (r heartbeatResponse) isBehind(other heartbeatResponse) bool {
+	return r.mapVersion < other.mapVersion || r.mapVersion == other.mapVersion && r.silentSiteCount > other.silentSiteCount
+}
 
 func (s *sourceSelector) isResponsive(replica rpc.NodeID) bool {
 	response, exists := s.responses[replica]
@@ -44,27 +52,27 @@ func (s *sourceSelector) listTargets() []rpc.NodeID {
 	return slices.Concat(s.local, s.remote)
 }
 
-func (s *sourceSelector) recordResponse(replica rpc.NodeID, mapVersion uint64) {
-	s.responses[replica] = heartbeatResponse{round: s.round, mapVersion: mapVersion}
+func (s *sourceSelector) recordResponse(replica rpc.NodeID, mapVersion uint64, silentSiteCount uint32) {
+	s.responses[replica] = heartbeatResponse{round: s.round, mapVersion: mapVersion, silentSiteCount: silentSiteCount}
 	if s.source == 0 && len(s.local) > 0 && replica == s.local[0] {
 		s.source = replica
 	}
 }
 
-// advanceRound replaces a source that is unresponsive or whose map stays behind.
+// advanceRound replaces a source that is unresponsive or stays behind.
 func (s *sourceSelector) advanceRound() {
 	s.round++
 	targets := s.listTargets()
 	var best rpc.NodeID
 	for _, replica := range targets {
-		if s.isResponsive(replica) && (best == 0 || s.responses[replica].mapVersion > s.responses[best].mapVersion) {
+		if s.isResponsive(replica) && (best == 0 || s.responses[best].isBehind(s.responses[replica])) {
 			best = replica
 		}
 	}
 	if best == 0 {
 		return
 	}
-	if s.responses[s.source].mapVersion < s.responses[best].mapVersion {
+	if s.responses[s.source].isBehind(s.responses[best]) {
 		s.lagRounds++
 	} else {
 		s.lagRounds = 0

@@ -122,6 +122,16 @@ func (t *tracker) advanceTick(nodes []*clusterpb.Node, now time.Time) {
 	}
 }
 
+// countSilentSites counts the data sites in which no control replica is live.
+func (t *tracker) countSilentSites(clusterMap *Map) (count uint32) {
+	for _, site := range clusterMap.GetDataSites() {
+		if !clusterMap.hasLiveControlReplica(site, func(id rpc.NodeID) bool { return t.merged.entries[id] != nil && t.merged.entries[id].live }) {
+			count++
+		}
+	}
+	return count
+}
+
 // mergeNode marks a node live if this tracker or a reachable one hears it.
 func (t *tracker) mergeNode(id rpc.NodeID, now time.Time) {
 	var best liveness

@@ -204,7 +204,7 @@ func TestSourceSelector(t *testing.T) {
 		for range count {
 			for _, target := range s.listTargets() {
 				if version, responds := mapVersions[target]; responds {
-					s.recordResponse(target, version)
+					s.recordResponse(target, version, 0)
 				}
 			}
 			s.advanceRound()

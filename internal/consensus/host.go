@@ -40,7 +40,10 @@ type Config struct {
 	// DataSites returns the sites whose acknowledgement AllSites requires, and that hold leaders.
 	// It is called often, on the event loop, and must not block.
 	DataSites func() []string
-	Logger    *slog.Logger
+	// GetRouteHealth, if set, reports whether all data sites have answered this node lately, and whether it cannot reach one
+	// that other nodes reach. It only changes which replica leads, and is called like DataSites.
+	GetRouteHealth func() (reachesAllSites, hasLostRoute bool)
+	Logger         *slog.Logger
 	// RequireMarks makes a group whose replicas have all restarted wait for a storage node. See marks.go.
 	RequireMarks bool
 	// OnFatalError, if set, receives an error after which only a new process can open the directory. It may block.

@@ -36,8 +36,10 @@ type eventLoop struct {
 	// wallOffset is the wall clock less clock. See readClocks.
 	wallOffset time.Duration
 	dataSites  []string
-	replicas   map[GroupID]*replica
-	logs       map[GroupID]*memoryLog
+	// These come from Config.GetRouteHealth.
+	missesSite, hasLostRoute bool
+	replicas                 map[GroupID]*replica
+	logs                     map[GroupID]*memoryLog
 	// active lists the replicas that had an event in this iteration, and awaitingSend those of the iterations since the last send.
 	active, awaitingSend []*replica
 	outboxes             map[rpc.NodeID]*outbox
@@ -131,6 +133,7 @@ func (l *eventLoop) run() {
 		if cause == triggerTick {
 			l.now += tickInterval
 			l.updateByteRate()
+			l.updateRouteHealth()
 			for _, r := range l.replicas {
 				r.tick()
 			}
@@ -144,6 +147,13 @@ func (l *eventLoop) run() {
 			l.sendPackets(cause == triggerTick)
 			l.finishReplicas()
 		})
+	}
+}
+
+func (l *eventLoop) updateRouteHealth() {
+	if getHealth := l.host.config.GetRouteHealth; getHealth != nil {
+		reachesAllSites, hasLostRoute := getHealth()
+		l.missesSite, l.hasLostRoute = !reachesAllSites, hasLostRoute
 	}
 }
 

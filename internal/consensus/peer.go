@@ -34,7 +34,7 @@ type peer struct {
 	// probeReadID is the read request whose answer confirms this leader to probeIncarnation, or 0.
 	probeReadID, probeIncarnation uint64
 
-	// The times are in the loop's time. eligibleSince is the start of an unbroken period of canLead without a recent lag.
+	// The times are in the loop's time. eligibleSince is the start of an unbroken period of canLead without a recent lag or a missed site.
 	liveDeadline, silenceDeadline, eligibleSince time.Duration
 	canLead, hasRecentlyLagged, isUnverified     bool
 
@@ -105,7 +105,7 @@ func (p *peer) sealEnvelope(envelope *consensuspb.Envelope) {
 	envelope.Writable, envelope.CanLead, envelope.Term = r.isWritable(), r.canLead(), r.status.Term
 	envelope.LeadsOtherVoters = r.getEpoch() > 0 && r.isLeader() && len(r.membership.Voters) > 1
 	envelope.RecentlyLagged, envelope.Unverified = r.hasRecentlyLagged(), !r.isVerified
-	envelope.AppendWindowBytes = r.computeAppendWindow()
+	envelope.AppendWindowBytes, envelope.MissesSite = r.computeAppendWindow(), r.loop.missesSite
 	if r.isLeader() {
 		envelope.SiteIndex, envelope.ReplicatedIndex, envelope.SilentSite = r.siteIndex, r.replicatedIndex, r.status.SilentSite
 		envelope.DefersReceiver = p.isDeferred && !r.isSiteLagging
@@ -196,7 +196,8 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 	r.learnIncarnations(p, envelope)
 	p.echoedEpoch, p.defersThisReplica, p.isUnverified = envelope.Epoch, envelope.DefersReceiver, envelope.Unverified
 	now := r.loop.now
-	if !p.isLive() || !p.canLead || p.hasRecentlyLagged {
+	// A peer that has just started may not know yet that it has lost a route.
+	if !p.isLive() || !p.canLead || p.hasRecentlyLagged || envelope.MissesSite && !r.loop.missesSite {
 		p.eligibleSince = now
 	}
 	p.liveDeadline, p.canLead, p.hasRecentlyLagged = now+liveTimeout, envelope.CanLead, envelope.RecentlyLagged

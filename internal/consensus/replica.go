@@ -155,7 +155,7 @@ func (r *replica) isRecovering() bool {
 // canCampaign is the condition for safety; canLead adds those for good service.
 func (r *replica) canCampaign() bool { return !r.isRecovering() && r.isWritable() && !r.isStopping }
 
-func (r *replica) canLead() bool { return r.isMakingProgress() && !r.isLagging }
+func (r *replica) canLead() bool { return r.isMakingProgress() && !r.isLagging && !r.loop.hasLostRoute }
 
 func (r *replica) isMakingProgress() bool {
 	return r.canCampaign() && !r.isAwaitingSnapshot() && r.loop.now-r.lastApplyProgress < applyStallTimeout

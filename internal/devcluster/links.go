@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -28,11 +29,20 @@ func (c *Cluster) Partition(ctx context.Context, links ...string) error {
 		}
 		cuts = append(cuts, directions...)
 	}
+	return c.setLinkConditions(ctx, cuts, 0)
+}
+
+// LimitBandwidth replaces the cuts with a limit on each direction between two sites, until Heal.
+func (c *Cluster) LimitBandwidth(ctx context.Context, bytesPerSecond int) error {
+	return c.setLinkConditions(ctx, nil, bytesPerSecond)
+}
+
+func (c *Cluster) setLinkConditions(ctx context.Context, cuts []link.Direction, bytesPerSecond int) error {
 	body, err := json.Marshal(cuts)
 	if err != nil {
 		return err
 	}
-	if _, err := sendRequest(ctx, nil, http.MethodPut, "http://"+c.layout.LinkControl, body); err != nil {
+	if _, err := sendRequest(ctx, nil, http.MethodPut, fmt.Sprintf("http://%s?bandwidth=%d", c.layout.LinkControl, bytesPerSecond), body); err != nil {
 		return fmt.Errorf("the link emulator is not running; start it with 'mobula dev up': %w", err)
 	}
 	return nil
@@ -42,7 +52,7 @@ func (c *Cluster) Partition(ctx context.Context, links ...string) error {
 func (c *Cluster) Heal(ctx context.Context) error { return c.Partition(ctx) }
 
 // ServeLinks is the link emulator's process. Nodes reach other sites through its
-// SOCKS5 listeners. Each control request replaces the cuts and reloads the layout.
+// SOCKS5 listeners. Each control request replaces the cuts and the bandwidth, and reloads the layout.
 func (c *Cluster) ServeLinks(ctx context.Context) error {
 	var emulator link.Emulator
 	var current atomic.Pointer[layout]
@@ -82,6 +92,8 @@ func (c *Cluster) ServeLinks(ctx context.Context) error {
 		}
 		applyLayout(l)
 		emulator.SetCuts(cuts...)
+		bytesPerSecond, _ := strconv.Atoi(request.URL.Query().Get("bandwidth")) // An earlier release sends none.
+		emulator.SetBandwidth(bytesPerSecond)
 	})
 	defer control.Close()
 	go func() { failures <- control.ListenAndServe() }()

@@ -193,6 +193,9 @@ func (n *Node) writeReadiness(response http.ResponseWriter, request *http.Reques
 		readiness.Ready, readiness.Reason, status = false, err.Error(), http.StatusServiceUnavailable
 	} else if !withReplicas && n.shedsClients() {
 		readiness.Ready, readiness.Reason, status = false, "the gateway is far slower than the others of its site", http.StatusServiceUnavailable
+		if err := n.checkRoutes(); err != nil {
+			readiness.Reason = err.Error()
+		}
 	} else if err := n.checkWritable(); err != nil {
 		readiness.Reason = err.Error()
 	} else {
@@ -246,7 +249,14 @@ func (n *Node) checkReadable(ctx context.Context, withReplicas bool) error {
 	return nil
 }
 
-// checkWritable returns nil if each data site has the live nodes that a write needs. It ignores free space, as deletes need none.
+func (n *Node) checkRoutes() error {
+	if site := n.Member.GetUnreachableSite(n.transport.Self().ID); site != "" {
+		return fmt.Errorf("this node cannot reach site %q, although other nodes can", site)
+	}
+	return nil
+}
+
+// checkWritable returns nil if each data site has the live nodes that a write needs, and this node reaches them. It ignores free space, as deletes need none.
 func (n *Node) checkWritable() error {
 	clusterMap := n.Member.GetMap()
 	for _, site := range clusterMap.GetDataSites() {
@@ -261,7 +271,7 @@ func (n *Node) checkWritable() error {
 			}
 		}
 	}
-	return nil
+	return n.checkRoutes()
 }
 
 func (n *Node) countLiveStorageNodes(site string) (count int) {

@@ -183,7 +183,8 @@ func (n *Node) openMetadataRole(disk vfs.FS, requiresReadableLog bool, onFatalEr
 	role = &metadataRole{}
 	role.host, err = consensus.OpenHost(consensus.Config{
 		FS: disk, Directory: n.getDataPath(consensusDirectoryName), FollowsDiskFailure: requiresReadableLog,
-		Transport: n.transport, DataSites: n.Member.GetDataSites, Logger: n.logger, RequireMarks: true, OnFatalError: onFatalError,
+		Transport: n.transport, DataSites: n.Member.GetDataSites, GetRouteHealth: n.Member.GetRouteHealth,
+		Logger: n.logger, RequireMarks: true, OnFatalError: onFatalError,
 		Budget: n.budget, StateHashInterval: n.config.StateHashInterval, MinLateTickCount: n.config.getMinLateTickCount(),
 		CheckpointBytes: n.config.CheckpointBytes, RetainedLogBytes: n.config.RetainedLogBytes, PacedByteRate: n.config.PacedByteRate,
 		CacheBytes: int64(cmp.Or(n.config.MetadataCacheBytes, computeMetadataCacheBytes())),

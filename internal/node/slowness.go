@@ -15,14 +15,15 @@ func (n *Node) fillLatencies(status *clusterpb.NodeStatus) {
 	}
 }
 
-// shedsClients reports whether this gateway is slow, and its site has one that is not. A slow disk, or late ticks of
+// shedsClients reports whether this gateway is slow or has lost a route, and its site has one in good order. A slow disk, or late ticks of
 // its Raft loop, do not delay its requests more than another gateway's.
 func (n *Node) shedsClients() bool {
 	self := n.transport.Self()
 	if !n.transport.IsSlow(self.ID) {
 		return false
 	}
-	if slowness := n.Member.GetSlowness(self.ID); slowness == clusterpb.Slowness_SLOWNESS_DISK || slowness == clusterpb.Slowness_SLOWNESS_LATE_TICKS {
+	slowness := n.Member.GetSlowness(self.ID)
+	if (slowness == clusterpb.Slowness_SLOWNESS_DISK || slowness == clusterpb.Slowness_SLOWNESS_LATE_TICKS) && n.checkRoutes() == nil {
 		return false
 	}
 	return slices.ContainsFunc(n.Member.GetMap().ListNodes(clusterpb.Role_ROLE_GATEWAY), func(other *clusterpb.Node) bool {

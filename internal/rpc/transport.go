@@ -183,6 +183,12 @@ func (t *Transport) IsSuspect(id NodeID) bool {
 	return state != nil && state.isSuspect()
 }
 
+// HasFailed is IsSuspect without a short silence, which a busy link causes too.
+func (t *Transport) HasFailed(id NodeID) bool {
+	state := t.getPeerState(id)
+	return state != nil && state.isSuspect() && state.failure.Load() != nil
+}
+
 // IsRefusing reports whether the last connection to the node was refused or closed by the other end, as when its process has ended.
 func (t *Transport) IsRefusing(id NodeID) bool {
 	state := t.getPeerState(id)

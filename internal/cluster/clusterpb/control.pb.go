@@ -1947,10 +1947,12 @@ func (x *Heartbeat) GetIntervalFactor() uint32 {
 }
 
 type HeartbeatResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MapVersion    uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	MapVersion uint64                 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// The data sites of which the replica hears no control replica.
+	SilentSiteCount uint32 `protobuf:"varint,2,opt,name=silent_site_count,json=silentSiteCount,proto3" json:"silent_site_count,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HeartbeatResponse) Reset() {
@@ -1986,6 +1988,13 @@ func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
 func (x *HeartbeatResponse) GetMapVersion() uint64 {
 	if x != nil {
 		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *HeartbeatResponse) GetSilentSiteCount() uint32 {
+	if x != nil {
+		return x.SilentSiteCount
 	}
 	return 0
 }
@@ -2527,10 +2536,11 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\tHeartbeat\x122\n" +
 	"\x06status\x18\x01 \x01(\v2\x1a.mobula.cluster.NodeStatusR\x06status\x12\x18\n" +
 	"\aleaving\x18\x02 \x01(\bR\aleaving\x12'\n" +
-	"\x0finterval_factor\x18\x03 \x01(\rR\x0eintervalFactor\"4\n" +
+	"\x0finterval_factor\x18\x03 \x01(\rR\x0eintervalFactor\"`\n" +
 	"\x11HeartbeatResponse\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
-	"mapVersion\"@\n" +
+	"mapVersion\x12*\n" +
+	"\x11silent_site_count\x18\x02 \x01(\rR\x0fsilentSiteCount\"@\n" +
 	"\x0eLivenessCursor\x12\x14\n" +
 	"\x05table\x18\x01 \x01(\x06R\x05table\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xce\x01\n" +

@@ -2037,6 +2037,11 @@ func (m *HeartbeatResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilentSiteCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentSiteCount))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.MapVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MapVersion))
 		i--
@@ -3341,6 +3346,9 @@ func (m *HeartbeatResponse) SizeVT() (n int) {
 	_ = l
 	if m.MapVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MapVersion))
+	}
+	if m.SilentSiteCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SilentSiteCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7859,6 +7867,25 @@ func (m *HeartbeatResponse) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MapVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentSiteCount", wireType)
+			}
+			m.SilentSiteCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentSiteCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -454,8 +454,10 @@ type NodeStatus struct {
 	ShortPauseCount uint32 `protobuf:"varint,83,opt,name=short_pause_count,json=shortPauseCount,proto3" json:"short_pause_count,omitempty"`
 	// has_late_ticks remains set only for its hold-down.
 	LateTicksHaveEnded bool `protobuf:"varint,84,opt,name=late_ticks_have_ended,json=lateTicksHaveEnded,proto3" json:"late_ticks_have_ended,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A data site that does not answer this node, although other nodes reach it. See routes.go.
+	UnreachableSite string `protobuf:"bytes,965,opt,name=unreachable_site,json=unreachableSite,proto3" json:"unreachable_site,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -661,6 +663,13 @@ func (x *NodeStatus) GetLateTicksHaveEnded() bool {
 		return x.LateTicksHaveEnded
 	}
 	return false
+}
+
+func (x *NodeStatus) GetUnreachableSite() string {
+	if x != nil {
+		return x.UnreachableSite
+	}
+	return ""
 }
 
 // SingleCopies counts the blobs with fewer than two copies in the only data site, as of each shard's last scan.
@@ -1270,7 +1279,7 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x19maintenance_until_unix_ms\x18@ \x01(\x03R\x16maintenanceUntilUnixMs\x12%\n" +
 	"\x0enewest_version\x18A \x01(\rR\rnewestVersion\x12.\n" +
 	"\x13audit_start_unix_ms\x18\xbc\x05 \x01(\x03R\x10auditStartUnixMs\x124\n" +
-	"\x16audit_replaced_unix_ms\x18\xbd\x05 \x01(\x03R\x13auditReplacedUnixMs\"\xce\b\n" +
+	"\x16audit_replaced_unix_ms\x18\xbd\x05 \x01(\x03R\x13auditReplacedUnixMs\"\xfa\b\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\aR\x04node\x12 \n" +
@@ -1300,7 +1309,8 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x11sync_milliseconds\x18Q \x01(\rR\x10syncMilliseconds\x12$\n" +
 	"\x0ehas_late_ticks\x18R \x01(\bR\fhasLateTicks\x12*\n" +
 	"\x11short_pause_count\x18S \x01(\rR\x0fshortPauseCount\x121\n" +
-	"\x15late_ticks_have_ended\x18T \x01(\bR\x12lateTicksHaveEnded\"|\n" +
+	"\x15late_ticks_have_ended\x18T \x01(\bR\x12lateTicksHaveEnded\x12*\n" +
+	"\x10unreachable_site\x18\xc5\a \x01(\tR\x0funreachableSite\"|\n" +
 	"\fSingleCopies\x12.\n" +
 	"\x13scanned_shard_count\x18\x01 \x01(\rR\x11scannedShardCount\x12\x1d\n" +
 	"\n" +

@@ -114,6 +114,8 @@ type Envelope struct {
 	CanLead bool `protobuf:"varint,9,opt,name=can_lead,json=canLead,proto3" json:"can_lead,omitempty"`
 	// The sender has recently applied or synced entries too slowly. See lag.go.
 	RecentlyLagged bool `protobuf:"varint,16,opt,name=recently_lagged,json=recentlyLagged,proto3" json:"recently_lagged,omitempty"`
+	// Some data site has not answered the sender lately, so it might confirm no write as the leader.
+	MissesSite bool `protobuf:"varint,47,opt,name=misses_site,json=missesSite,proto3" json:"misses_site,omitempty"`
 	// The bytes of entries that the sender has room for. It is absent unless the sender's backlog limits its rate. See lag.go.
 	AppendWindowBytes *int64 `protobuf:"varint,46,opt,name=append_window_bytes,json=appendWindowBytes,proto3,oneof" json:"append_window_bytes,omitempty"`
 	// The entries up to this index are committed and durable in every data site.
@@ -244,6 +246,13 @@ func (x *Envelope) GetCanLead() bool {
 func (x *Envelope) GetRecentlyLagged() bool {
 	if x != nil {
 		return x.RecentlyLagged
+	}
+	return false
+}
+
+func (x *Envelope) GetMissesSite() bool {
+	if x != nil {
+		return x.MissesSite
 	}
 	return false
 }
@@ -2184,7 +2193,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
 	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\x12&\n" +
 	"\x0flate_tick_count\x18\f \x01(\rR\rlateTickCount\x12\x17\n" +
-	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xc9\t\n" +
+	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xea\t\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -2195,7 +2204,9 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tproposals\x18\a \x03(\v2\x1a.mobula.consensus.ProposalR\tproposals\x12\x1a\n" +
 	"\bwritable\x18\b \x01(\bR\bwritable\x12\x19\n" +
 	"\bcan_lead\x18\t \x01(\bR\acanLead\x12'\n" +
-	"\x0frecently_lagged\x18\x10 \x01(\bR\x0erecentlyLagged\x123\n" +
+	"\x0frecently_lagged\x18\x10 \x01(\bR\x0erecentlyLagged\x12\x1f\n" +
+	"\vmisses_site\x18/ \x01(\bR\n" +
+	"missesSite\x123\n" +
 	"\x13append_window_bytes\x18. \x01(\x03H\x00R\x11appendWindowBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"site_index\x18\n" +

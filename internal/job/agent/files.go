@@ -160,7 +160,7 @@ func (a *Agent) retryStore(ctx context.Context, j *jobState, store func() error)
 		if !rpc.IsTransient(err) {
 			return err
 		}
-		if code := rpc.GetCode(err); code == rpc.SiteUnreachable || code == rpc.NoMajority {
+		if a.isGeneralOutage(err) {
 			lastOutage = time.Now()
 		}
 		a.reportWaiting(j, err)

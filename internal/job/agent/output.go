@@ -2,6 +2,7 @@ package agent
 
 import (
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -95,7 +96,7 @@ func (a *Agent) storeOutput(t *attempt, result *metadatapb.NewResult) (err error
 		if !rpc.IsTransient(err) || !writer.CanRetryCommit() || t.ctx.Err() != nil {
 			return err
 		}
-		if code := rpc.GetCode(err); code == rpc.SiteUnreachable || code == rpc.NoMajority {
+		if a.isGeneralOutage(err) {
 			lastOutage = time.Now()
 		}
 		a.reportWaiting(t.job, err)
@@ -103,6 +104,13 @@ func (a *Agent) storeOutput(t *attempt, result *metadatapb.NewResult) (err error
 			return err
 		}
 	}
+}
+
+// isGeneralOutage reports whether a store that failed with err would fail on another node too.
+func (a *Agent) isGeneralOutage(err error) bool {
+	code := rpc.GetCode(err)
+	return (code == rpc.SiteUnreachable || code == rpc.NoMajority || errors.Is(err, object.ErrCongested)) &&
+		a.config.Objects.Member.GetUnreachableSite(a.self.ID) == ""
 }
 
 func (a *Agent) reportWaiting(j *jobState, cause error) {

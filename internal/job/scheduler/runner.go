@@ -221,7 +221,7 @@ func (r *runner) refreshNodes() <-chan struct{} {
 		id := rpc.NodeID(node.Id)
 		infos[index] = nodeInfo{
 			id: id, slotCount: jobplan.CountSlots(node, reservation), memoryBytes: node.TaskMemoryBytes,
-			isLive: member.IsStoreLive(id), site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
+			isLive: member.IsStoreLive(id) && member.GetUnreachableSite(id) == "", site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
 		}
 	}
 	// A slow node gets no task while another can run it.

@@ -125,6 +125,9 @@ func (a *Administrator) describeNode(node *clusterpb.Node) api.NodeStatus {
 	if node.IsInMaintenance() {
 		status.MaintenanceUntil = time.UnixMilli(node.MaintenanceUntilUnixMs).UTC()
 	}
+	if site := a.member.GetUnreachableSite(id); site != "" {
+		status.Problem = "other nodes reach site " + site + ", but there is no route to it from"
+	}
 	if problem := heartbeat.GetStoreProblem(); problem != "" {
 		status.Problem, status.CapacityBytes, status.FreeBytes = problem, 0, 0
 	}

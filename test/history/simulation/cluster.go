@@ -305,6 +305,14 @@ func (c *Cluster) Partition(_ context.Context, links ...string) error {
 	}
 	c.InterruptionCount += min(len(cuts), 1)
 	c.network.links.SetCuts(cuts...)
+	c.network.links.SetBandwidth(0)
+	return nil
+}
+
+// LimitBandwidth limits each direction between two sites, until Heal.
+func (c *Cluster) LimitBandwidth(_ context.Context, bytesPerSecond int) error {
+	c.InterruptionCount++
+	c.network.links.SetBandwidth(bytesPerSecond)
 	return nil
 }
 

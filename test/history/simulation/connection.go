@@ -49,6 +49,9 @@ func (c *connection) Read(buffer []byte) (int, error) {
 		count, cut, err := c.takeBytes(buffer)
 		switch {
 		case count > 0 || err != nil || len(buffer) == 0:
+			if c.self.Site != clientSite && c.peer.Site != clientSite {
+				c.network.links.WaitForBandwidth(c.self.ctx, c.peer.Endpoint, c.self.Endpoint, count)
+			}
 			return count, err
 		case cut == nil:
 			<-c.timer.C

@@ -17,6 +17,7 @@ type Cluster interface {
 	Pause(targets ...string) error
 	Resume(targets ...string) error
 	Partition(ctx context.Context, links ...string) error
+	LimitBandwidth(ctx context.Context, bytesPerSecond int) error
 	Heal(ctx context.Context) error
 	Down(ctx context.Context) error
 }

@@ -19,6 +19,8 @@ const (
 	resumeLead = 200 * time.Millisecond
 	// A burst of a paced workload starts up to maxBurstLead before a fault, and ends burstTail after it.
 	maxBurstLead, burstTail = 150 * time.Millisecond, 50 * time.Millisecond
+	// routeDetectionTime covers a node's detection of a lost route, and its handover.
+	routeDetectionTime = 10 * time.Second
 	// rateDetectionTime lets the nodes notice the busy writers, and begin to batch.
 	rateDetectionTime = 400 * time.Millisecond
 )
@@ -39,6 +41,8 @@ var faults = map[string]func(*run) error{
 	"gateway-burst":  (*run).interruptGateways,
 	"job-burst":      (*run).interruptJobs,
 	"cut-metadata":   (*run).cutMetadataNodes,
+	"cut-route":      (*run).cutRoute,
+	"narrow-link":    (*run).narrowLinks,
 	"cut-witness":    (*run).cutWitness,
 	"cut-data-sites": (*run).cutDataSites,
 	"isolate-site":   (*run).isolateSite,
@@ -224,6 +228,29 @@ func (r *run) cutMetadataNodes() (err error) {
 		r.sleepBetween(200*time.Millisecond, time.Second)
 	}
 	return err
+}
+
+// cutRoute cuts one node from the other data site only, so that it stays live. Once it has noticed, all other gateways must serve.
+func (r *run) cutRoute() error {
+	node := r.chooseNode(chooseItem(r, []string{"metadata", ""}))
+	if node.Site == devcluster.Witness {
+		node = r.chooseMovableNode("metadata")
+	}
+	r.noteTargets(node.Name)
+	err := r.cluster.Partition(r.ctx, getOtherSite(node.Site)+":"+node.Name)
+	r.sleepBetween(routeDetectionTime, routeDetectionTime+time.Second)
+	return errors.Join(err, r.holdFault(2*time.Second, dataSites, dataSites), r.cluster.Heal(r.ctx))
+}
+
+// narrowLinks limits the links between the sites to less than the clients write at full rate.
+func (r *run) narrowLinks() error {
+	const duration = 6 * time.Second
+	bytesPerSecond := 100_000 << r.random.IntN(5)
+	r.noteTargets(fmt.Sprint(bytesPerSecond, " B/s"))
+	err := r.cluster.LimitBandwidth(r.ctx, bytesPerSecond)
+	r.workload.StartBurst(duration, history.RequestClients)
+	r.sleepBetween(duration, duration+2*time.Second)
+	return errors.Join(err, r.cluster.Heal(r.ctx))
 }
 
 func (r *run) cutDataSites() error {
