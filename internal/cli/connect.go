@@ -63,7 +63,8 @@ func addAdvice(err error) error {
 	case api.CodeServiceUnavailable, api.CodeSlowDown:
 		advice = "Try again later. 'mobula admin status' shows the state of the sites."
 		if strings.Contains(err.Error(), api.NoIntactCopy) {
-			advice = "Waiting will not help. Tell an administrator: 'mobula admin fsck' lists such objects, and an old disk may still hold them."
+			advice = "Waiting will not help. If you have the original, upload it again.\n" +
+				"Tell an administrator: 'mobula admin fsck' lists such objects, and an old disk may still hold them."
 		}
 	}
 	if advice == "" {

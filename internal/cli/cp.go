@@ -67,9 +67,9 @@ type copier struct {
 	// keyByFile holds the files that this command has downloaded or kept. directoryMutex guards it.
 	keyByFile map[fileID]string
 	plan      *changePlan
-	// destinationObjects, by key, is the listing with which a sync has started. sourcePaths is set for deletesExtras.
-	destinationObjects map[string]client.ObjectInfo
-	sourcePaths        sourceListing
+	// destinationKeys is the listing with which a sync has started. sourcePaths is set for deletesExtras.
+	destinationKeys map[string]bool
+	sourcePaths     sourceListing
 }
 
 // transfer is the copy of one file or object of a recursive cp.

@@ -19,13 +19,16 @@ const maxMD5ComparisonSize = 1 << 20
 // Any error in a comparison counts as a difference, and the transfer then meets it again.
 
 // findDestination returns the object that a transfer would replace, if --skip-identical needs it.
+// One whose copies are all lost or known to be damaged counts as absent.
 func (c *copier) findDestination(to objectName) (existing client.ObjectInfo, isFound bool) {
-	if !c.skipIdentical || c.destinationObjects != nil {
-		existing, isFound = c.destinationObjects[to.key]
-		return existing, isFound
+	if !c.skipIdentical || c.destinationKeys != nil && !c.destinationKeys[to.key] {
+		return existing, false
 	}
-	existing, err := c.statObject(to)
-	return existing, err == nil
+	status, err := c.client.StatObject(c.ctx, to.bucket, to.key)
+	if err != nil {
+		return existing, false
+	}
+	return client.ObjectInfo{Key: to.key, Size: status.Size, ETag: status.ETag}, len(status.Copies) > 0
 }
 
 // statObject sends no HEAD request, whose errors lack their cause.

@@ -143,8 +143,8 @@ func uploadAsset(in *invocation, files []*assetFile, bucket string) (objectName,
 	defer progress.close()
 	return objectName{bucket, root + name}, visitAssetFiles(files, func(file *assetFile, content *os.File) error {
 		key, size := root+file.name, file.info.Size()
-		stored, err := in.client.StatRecord(in.ctx, bucket, key)
-		isStored := err == nil && stored.Size == size && stored.Checksum == api.FormatChecksum(file.checksum)
+		stored, err := in.client.StatObject(in.ctx, bucket, key)
+		isStored := err == nil && len(stored.Copies) > 0 && stored.Size == size && stored.Checksum == api.FormatChecksum(file.checksum)
 		if isStored && time.Since(stored.ModifiedAt) < api.MaxUnrenewedAssetAge {
 			return nil
 		}

@@ -100,7 +100,7 @@ func (p *logPrinter) printLogs(in *invocation, id string, follows bool) error {
 			nextScan = time.Now().Add(resultScanFactor * time.Since(start))
 		}
 		if logs.HasEnded && p.selected != "" && !p.hasSelectedEnded {
-			return fmt.Errorf("%s is not an input or a task of job %s", p.selected, id)
+			return fmt.Errorf("%s is not an input or a task of job %s; with --tasks or --each, give a name such as task-00042", p.selected, id)
 		}
 		if !follows || logs.HasEnded || p.hasSelectedEnded || p.err != nil {
 			for _, task := range slices.Sorted(maps.Keys(p.streams)) {

@@ -3,10 +3,15 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/glob"
 )
 
 // maxComparedInputs bounds the failed inputs that a retry compares with their current versions.
@@ -44,19 +49,74 @@ func newJobRetryCommand() *cobra.Command {
 // The retry has already started, so an error only omits the warning.
 func warnAboutReplacedInput(in *invocation, id string) {
 	comparedCount := 0
+	getPinTime := sync.OnceValues(func() (time.Time, error) { return estimatePinTime(in, id) })
 	_ = in.client.ScanJobResults(in.ctx, id, true, func(result *api.TaskResult) error {
-		name, err := parseObjectURL(result.Input)
-		if comparedCount++; err != nil || comparedCount > maxComparedInputs {
+		if comparedCount++; result.Input == "" || comparedCount > maxComparedInputs {
 			return errComparisonEnded
 		}
-		if result.InputETag == "" && result.Error.Code != api.InputNotFound {
-			return nil
+		var url string
+		if name, err := parseObjectURL(result.Input); err != nil {
+			pinTime, err := getPinTime()
+			if err != nil {
+				return err
+			}
+			url = findNewerObject(in, result.Variables, pinTime)
+		} else if result.InputETag != "" || result.Error.Code == api.InputNotFound {
+			if current, err := in.client.StatRecord(in.ctx, name.bucket, name.key); err == nil && current.ETag != result.InputETag {
+				url = result.Input
+			}
 		}
-		if current, err := in.client.StatRecord(in.ctx, name.bucket, name.key); err != nil || current.ETag == result.InputETag {
+		if url == "" {
 			return nil
 		}
 		fmt.Fprintf(in.stderr, "warning: %s has changed since it was pinned, and the retry reads it as it was; submit a new job to read the current version\n",
-			escapeText(result.Input))
+			escapeText(url))
 		return errComparisonEnded
 	})
+}
+
+// estimatePinTime returns when the first job in the chain of retries of job id was submitted, or left its queue.
+func estimatePinTime(in *invocation, id string) (time.Time, error) {
+	status, err := in.client.GetJobStatus(in.ctx, id)
+	if err != nil {
+		return time.Time{}, err
+	} else if status.RetryOf != "" {
+		return estimatePinTime(in, status.RetryOf)
+	}
+	pinTime := status.SubmittedAt
+	for _, earlierID := range status.After {
+		if earlier, err := in.client.GetJobStatus(in.ctx, earlierID); err == nil && earlier.EndedAt.After(pinTime) {
+			pinTime = earlier.EndedAt
+		}
+	}
+	return pinTime, nil
+}
+
+// findNewerObject returns the URL of an object that one of a row's cells selects and that was written after pinTime, or "".
+// The result of a row records no ETags.
+func findNewerObject(in *invocation, cells map[string]string, pinTime time.Time) string {
+	for _, cell := range slices.Sorted(maps.Values(cells)) {
+		name, err := parseURL(cell)
+		if err != nil {
+			continue
+		}
+		if !name.isPrefix() && !glob.IsPattern(name.key) {
+			if current, err := in.client.StatRecord(in.ctx, name.bucket, name.key); err == nil && current.ModifiedAt.After(pinTime) {
+				return cell
+			}
+			continue
+		}
+		var url string
+		_ = listMatches(in, name, true, listObjects, func(entry listEntry) error {
+			if !entry.ModifiedAt.After(pinTime) {
+				return nil
+			}
+			url = entry.URL
+			return errComparisonEnded
+		})
+		if url != "" {
+			return url
+		}
+	}
+	return ""
 }

@@ -107,6 +107,20 @@ func TestJobCommands(t *testing.T) {
 		assert.Equal(t, "A\n", stdout)
 	})
 
+	t.Run("retry after an object of a failed row was replaced", func(t *testing.T) {
+		for _, cell := range []string{"row/a", "row/", "r?w/*"} {
+			putObject(t, "s3://runs/row/a", "old")
+			id := requireSubmit(t, "--map", "false", "--tasks", writeTree(t, map[string]string{"sheet": "k,reads\n1,s3://runs/" + cell})+"/sheet")
+			requireFailure(t, exitJobFailed, "job", "wait", id)
+			retryID, stderr := runCommand(t, exitSuccess, "", "job", "retry", id)
+			assert.Empty(t, stderr, cell)
+			requireFailure(t, exitJobFailed, "job", "wait", strings.TrimSpace(retryID))
+			putObject(t, "s3://runs/row/a", "new")
+			_, stderr = runCommand(t, exitSuccess, "", "job", "retry", strings.TrimSpace(retryID))
+			assert.Contains(t, stderr, "s3://runs/row/a has changed since it was pinned", cell)
+		}
+	})
+
 	t.Run("common mistakes are named", func(t *testing.T) {
 		stderr := requireFailure(t, exitJobFailed, "run", "--map", "cat", "s3://runs/in")
 		assert.Contains(t, stderr, "unless it ends in /")

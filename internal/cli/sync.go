@@ -29,7 +29,7 @@ or if SRC has no file to copy.`,
 	return command
 }
 
-// synchronize copies with one listing of the destination in place of a request for each file.
+// synchronize copies with one listing of the destination in place of a request for each new file.
 func (c *copier) synchronize(source, destination string) error {
 	to, _ := parseURL(destination)
 	to = to.asPrefix()
@@ -41,12 +41,12 @@ func (c *copier) synchronize(source, destination string) error {
 		}
 	}
 	if isURL(destination) {
-		c.destinationObjects = map[string]client.ObjectInfo{}
+		c.destinationKeys = map[string]bool{}
 		for object, err := range c.client.ListObjects(c.ctx, to.bucket, client.ListOptions{Prefix: to.key}) {
 			if err != nil {
 				return prefixError(destination, err)
 			}
-			c.destinationObjects[object.Key] = object
+			c.destinationKeys[object.Key] = true
 		}
 	}
 	if !c.deletesExtras {

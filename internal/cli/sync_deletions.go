@@ -46,7 +46,7 @@ func (c *copier) deleteExtras(source, destination string) error {
 	var extras []string
 	var err error
 	if isURL(destination) {
-		for key := range c.destinationObjects {
+		for key := range c.destinationKeys {
 			if relativePath := key[len(to.key):]; !c.sourcePaths[relativePath] && !c.exclusions.Matches(relativePath) {
 				extras = append(extras, key)
 			}

@@ -8,12 +8,15 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/devcluster"
+	"github.com/mobula-store/mobula/internal/testenv"
+	"github.com/mobula-store/mobula/test/harness"
 )
 
 const regions = "chr1:1000-9000 chr1:700000-900000 chr2:5-50 chr2:1200000-1300000"
@@ -48,6 +51,17 @@ func checkSamtools(s *session) {
 	}
 	require.Equal(s, expected, s.runScript(west,
 		`$MOBULA run --sidecar .bai --map 'samtools view "$MOBULA_INPUT_FILE" `+regions+` | md5sum' s3://$BUCKET/path.bam`))
+}
+
+func TestKnownBugHtslibIgnoresARefusedUpload(t *testing.T) {
+	s := &session{T: t, cluster: harness.StartCluster(t, devcluster.Options{StorageNodes: 1}), directory: t.TempDir(), bucket: "runs"}
+	s.requireTools("samtools")
+	const asUser = `source alice.env; `
+	s.runScript(east, `$MOBULA admin user add alice >alice.env; $MOBULA admin quota set alice --storage 1KiB; `+asUser+`$MOBULA mb s3://$BUCKET
+		{ printf '@SQ\tSN:c\tLN:99999\n'; printf 'r%s\t0\tc\t1\t60\t4M\t*\t0\t0\tACGT\t*\n' {1..20000}; } >a.sam`)
+	output, err := s.newCommand(east, asUser+`samtools addreplacerg -r ID:x -o $HTS_URL/a.bam a.sam`).CombinedOutput()
+	require.Empty(t, s.runScript(east, `$MOBULA ls s3://$BUCKET/`))
+	testenv.ExpectBugIf(t, "K10c", err == nil, "samtools exited with 0, and stored nothing: %s", output)
 }
 
 // checkSamtoolsDuringElection kills a shard's leader in the middle of an upload. htslib retries no request.

@@ -29,6 +29,7 @@ _NAMES_BY_MODULE = {
 }
 
 if not TYPE_CHECKING:
+    __all__ = ["PACKAGE_DIRECTORY"] + [name for names in _NAMES_BY_MODULE.values() for name in names]
 
     def __getattr__(name):
         # mobula.worker must load without botocore, which an image may lack and which would slow each worker's start.

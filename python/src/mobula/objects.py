@@ -79,9 +79,13 @@ def _list_files(path: Path, name: str) -> Iterator[tuple[str, Path]]:
 def _store_unless_present(transport: Transport, bucket: str, key: str, data: bytes) -> None:
     checksum = crc64nvme(data)
     try:
-        stored = transport.call("GET", "stat", bucket=bucket, key=key, skip_copies="true")
+        stored = transport.call("GET", "stat", bucket=bucket, key=key)
         is_recent = datetime.now(UTC) - datetime.fromisoformat(stored["modified_at"]) < MAX_UNRENEWED_ASSET_AGE
-        if is_recent and (stored["size"], stored["checksum"]) == (len(data), format_checksum(checksum)):
+        if (
+            is_recent
+            and stored["copies"]
+            and (stored["size"], stored["checksum"]) == (len(data), format_checksum(checksum))
+        ):
             return
     except ApiError as error:
         if error.status != 404:
