@@ -138,9 +138,10 @@ func (s *Service) GetClusterStatus(ctx context.Context) *api.ClusterStatus {
 			recovery.UnderreplicatedCount))
 	}
 	for _, backup := range recovery.Backups {
-		if backup.State == api.BackupOverLimit {
+		switch backup.State {
+		case api.BackupOverLimit:
 			addDegradation(status, fmt.Sprintf("backup %s has exceeded its limit of retained bytes, and is no longer complete; take a new one", backup.ID))
-		} else if backup.State == api.BackupDamaged {
+		case api.BackupDamaged:
 			addDegradation(status, fmt.Sprintf("backup %s lists deleted objects that have no intact copy on a live node; take a new one", backup.ID))
 		}
 	}
