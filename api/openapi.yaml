@@ -573,7 +573,7 @@ paths:
       summary: Take a snapshot of every Raft group as of one instant (administrators only)
       description: A node releases its snapshot a minute after the last read. The cluster retains the bytes that the snapshots list.
       parameters:
-        - {name: max_retained_bytes, in: query, schema: {type: integer}, description: The default is a quarter of the free space.}
+        - {name: max_retained_bytes, in: query, schema: {type: integer}, description: By default the retention ends once a quarter of the present free space is left.}
       responses:
         "200": {description: The snapshots., content: {application/json: {schema: {$ref: "#/components/schemas/Backup"}}}}
         default: {$ref: "#/components/responses/Error"}
@@ -1401,7 +1401,7 @@ components:
       properties:
         id: {type: string}
         time: {type: string, format: date-time}
-        state: {type: string, enum: [complete, unfinished, partial, over-limit]}
+        state: {type: string, enum: [complete, unfinished, partial, over-limit, damaged]}
         retained_count: {type: integer, description: The deleted versions and parts that stay for the backup.}
         retained_bytes: {type: integer}
         max_retained_bytes: {type: integer}
