@@ -40,16 +40,21 @@ type stageGroups struct {
 	*runner
 	stage         uint32
 	upstreamCount int64
+	// allowsPartial is false after a failed reduce task, which --allow-partial does not excuse.
+	allowsPartial bool
 	grouping      jobplan.Grouping
 	groups        []taskGroup
 	indexByValue  map[string]int
 }
 
 // addGroupTasks adds the stage's tasks without a row. It returns how many groups have no successful member, if the job
-// allows that.
-func (r *runner) addGroupTasks(stage uint32, finished rowKeySet, upstream stageCounts) (omittedCount int64, err error) {
+// allows that. upstreamFailure is as in addReduceTasks, but fails only the groups with a failed member.
+func (r *runner) addGroupTasks(
+	stage uint32, finished rowKeySet, upstream stageCounts, upstreamFailure *jobpb.Failure,
+) (omittedCount int64, err error) {
 	plan := r.initial.Plan
 	s := &stageGroups{runner: r, stage: stage, upstreamCount: upstream.succeeded + upstream.failed}
+	s.allowsPartial = plan.AllowPartial && upstreamFailure == nil
 	if s.grouping, err = jobplan.NewGrouping(plan.Stages[stage]); err != nil {
 		return 0, err
 	}
@@ -64,7 +69,7 @@ func (r *runner) addGroupTasks(stage uint32, finished rowKeySet, upstream stageC
 	numbering := jobplan.NewTaskNumbering(r.objects.Metadata, plan, 0, 1)
 	batch, batchSize := map[string]*jobpb.Task{}, 0
 	for index, group := range s.groups {
-		if group.succeededCount == 0 && plan.AllowPartial {
+		if group.succeededCount == 0 && s.allowsPartial {
 			omittedCount++
 		}
 		task := s.newTask(index)
@@ -91,7 +96,10 @@ func (s *stageGroups) newTask(index int) *jobpb.Task {
 	case group.succeededCount == 0:
 		task.Failure = jobplan.NewFailure(api.UpstreamFailed,
 			"not run, because all %d tasks of the group failed", group.failedCount)
-	case group.failedCount > 0 && !s.initial.Plan.AllowPartial:
+	case group.failedCount > 0 && !s.allowsPartial && s.stage > 1:
+		task.Failure = jobplan.NewFailure(api.UpstreamFailed,
+			"not run, because %d of the group's reduce tasks failed", group.failedCount)
+	case group.failedCount > 0 && !s.allowsPartial:
 		task.Failure = jobplan.NewFailure(api.UpstreamFailed,
 			"not run, because %d of the group's tasks failed; --allow-partial reduces over the others", group.failedCount)
 	}

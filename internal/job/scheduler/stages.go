@@ -160,7 +160,7 @@ func (r *runner) runStages() error {
 		case stage == 0:
 			err = r.addInputTasks(finished)
 		case jobplan.HasGroups(plan, stage):
-			omittedCount, err = r.addGroupTasks(stage, finished, counts[stage-1])
+			omittedCount, err = r.addGroupTasks(stage, finished, counts[stage-1], upstreamFailure)
 		default:
 			r.addReduceTasks(stage, finished, counts[stage-1], upstreamFailure)
 		}

@@ -79,22 +79,22 @@ func TestSiblingCheckDoesNotDependOnClocks(t *testing.T) {
 func TestIndexOfAnotherVersionFailsItsInput(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	f.putObjects(map[string]string{"published/a.bam": "old"})
-	index := f.newPublishingSpec(mapPhase(`cd "$MOBULA_OUTPUT_DIR"; touch a.bam.bai b.bam b.bam.bai b.bam.md5`))
-	index.Inputs = []string{f.getURL("published/a.bam")}
+	f.putObjects(map[string]string{"published/a.dat": "old"})
+	index := f.newPublishingSpec(mapPhase(`cd "$MOBULA_OUTPUT_DIR"; touch a.dat.bai b.dat b.dat.bai b.dat.md5`))
+	index.Inputs = []string{f.getURL("published/a.dat")}
 	f.runToEnd(index, api.JobSucceeded)
 	spec := f.newSpec(mapPhase("true"))
-	spec.Inputs, spec.Sidecars = []string{f.getURL("published/*.bam")}, []string{".bai"}
-	sheet := f.newTableSpec("bam\n@published/a.bam\n@published/b.bam\n", mapPhase("true"))
+	spec.Inputs, spec.Sidecars = []string{f.getURL("published/*.dat")}, []string{".bai"}
+	sheet := f.newTableSpec("bam\n@published/a.dat\n@published/b.dat\n", mapPhase("true"))
 	sheet.Sidecars = spec.Sidecars
 	f.runToEnd(spec, api.JobSucceeded)
-	f.putObjects(map[string]string{"published/a.bam": "new", "published/b.bam": "new"})
+	f.putObjects(map[string]string{"published/a.dat": "new", "published/b.dat": "new"})
 	for _, reader := range []api.JobSpec{spec, sheet} {
 		_, results := f.runToEnd(reader, api.JobFailed)
 		require.Equal(t, []api.TaskErrorCode{api.InputUnavailable, api.InputUnavailable}, listResultCodes(results))
 	}
-	f.putObjects(map[string]string{"published/a.bam.bai": "", "published/b.bam.bai": ""})
+	f.putObjects(map[string]string{"published/a.dat.bai": "", "published/b.dat.bai": ""})
 	f.runToEnd(spec, api.JobSucceeded)
-	spec.Inputs, spec.Sidecars = []string{f.getURL("published/b.bam")}, []string{".md5"}
+	spec.Inputs, spec.Sidecars = []string{f.getURL("published/b.dat")}, []string{".md5"}
 	f.runToEnd(spec, api.JobSucceeded)
 }

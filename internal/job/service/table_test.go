@@ -234,6 +234,15 @@ func TestGroups(t *testing.T) {
 			status, _ = f.runToEnd(spec, api.JobFailed)
 			require.Equal(f, "a: 1\nb: 2\n", f.readOutputs(status.ID))
 		},
+		"after a failed reduce task": func(f *fixture) {
+			bySample := api.Phase{Type: api.Reduce, Command: `cat; [ $sample != b ]`, GroupBy: "sample"}
+			spec := f.newTableSpec("sample,family\na,1\nb,1\nc,2\n", mapPhase("echo $sample"), bySample,
+				api.Phase{Type: api.Reduce, Command: "cat", GroupBy: "family"})
+			spec.AllowPartial = true
+			status, results := f.runToEnd(spec, api.JobFailed)
+			require.Equal(f, "c\n", f.readOutputs(status.ID))
+			require.Equal(f, api.UpstreamFailed, results[6].Error.Code)
+		},
 		"by key": func(f *fixture) {
 			f.putObjects(map[string]string{"in/s2_L1": "1\n", "in/s1_L1": "2\n", "in/s2_L2": "3\n", "in/readme": "4\n"})
 			reduce := api.Phase{Type: api.Reduce, Command: listGroup, GroupByKey: `/(s\d)_`}
