@@ -3,6 +3,7 @@ package sandbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -109,9 +110,14 @@ func (s *Sandbox) prepareJobFiles(ctx context.Context) error {
 		if err := s.ensureRunner(ctx); err != nil {
 			return err
 		}
-		failure, err := s.execute(ctx, &sandboxpb.Request{IsInit: true}, Task{Command: s.spec.Init})
+		task := Task{Command: s.spec.Init, Report: &Report{}, FileDirectory: files.getDirectory()}
+		failure, err := s.execute(ctx, &sandboxpb.Request{IsInit: true}, task)
 		if err != nil {
 			return err
+		}
+		if outputs := task.Report.Files; len(outputs) > 0 {
+			failure = &api.TaskError{Code: api.InvalidOutput, Message: fmt.Sprintf("it left %q in $%s, which only "+
+				"a phase can publish; write the file to the working directory", outputs[0].Name, outputDirectoryVariable)}
 		}
 		if files.failure = failure; failure != nil {
 			failure.Message = "init command: " + failure.Message

@@ -150,3 +150,16 @@ func TestRetryAndReuseNeverMixTheFilesOfTwoInits(t *testing.T) {
 	status, _ = f.runToEnd(spec, api.JobSucceeded)
 	require.EqualValues(t, 4, status.ReusedCount)
 }
+
+func TestInitThatLeavesANamedFileFails(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putNumbers(1)
+	spec := f.newPublishingSpec(mapPhase("cat"))
+	spec.Init = `mkdir "$MOBULA_OUTPUT_DIR/empty"`
+	f.runToEnd(spec, api.JobSucceeded)
+	spec.Init = `echo index >"$MOBULA_OUTPUT_DIR/genome.idx"`
+	_, results := f.runToEnd(spec, api.JobFailed)
+	require.Equal(t, api.InvalidOutput, results[0].Error.Code)
+	require.Contains(t, results[0].Error.Message, "genome.idx")
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestSidecarWithAnEmptyNameFailsItsInput(t *testing.T) {
@@ -97,4 +98,15 @@ func TestIndexOfAnotherVersionFailsItsInput(t *testing.T) {
 	f.runToEnd(spec, api.JobSucceeded)
 	spec.Inputs, spec.Sidecars = []string{f.getURL("published/b.dat")}, []string{".md5"}
 	f.runToEnd(spec, api.JobSucceeded)
+}
+
+func TestKnownBugUploadedIndexOutlastsItsData(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a.dat": "old", "in/a.dat.bai": "index of old"})
+	f.putObjects(map[string]string{"in/a.dat": "new"})
+	spec := f.newSpec(mapPhase("true"))
+	spec.Inputs, spec.Sidecars = []string{f.getURL("in/a.dat")}, []string{".bai"}
+	status := f.waitForStatus(f.submitJob(spec), func(status *api.JobStatus) bool { return status.State.IsFinal() })
+	testenv.ExpectBugIf(t, "N349", status.State == api.JobSucceeded, "a task has read new data with the old index")
 }
