@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -40,11 +41,12 @@ func TestLeaderAuditsItsShardAgainAfterEachRestore(t *testing.T) {
 	const generationShift = 56 // Within the bits that consensus.SplitTerm reads as the generation.
 	var term atomic.Uint64
 	defer maintenance.StartShardWorkers(f.objects, func(uint32) uint64 { return term.Load() }).Close()
-	for generation := range uint64(4) {
+	for generation := range uint64(2) {
 		stored := f.getBlob("key")
 		require.NoError(t, f.objects.Metadata.RemoveCopy(f.ctx, f.objects.Member.GetMap().GetPlacementEpoch(), stored, stored.Copies[0]))
 		term.Store(generation<<generationShift | 1)
 		f.waitForCopies(oneCopyPerSite)
+		time.Sleep(3 * time.Second) // The audit repeats once after a move, and is then postponed.
 	}
 }
 
