@@ -16,4 +16,4 @@ or if one of under 256 bytes is invalid UTF-8 with several unusual bytes that ma
 
 **Still open.** No fix exists if every piece is also ordinary text: the float32 781.035 is `ABCD`, which must gain a newline. Several reducers read lines, and keep the first rule.
 
-**Tests.** `TestJoinsNeverMergeRecords`, `TestTextDetectorIgnoresWriteBoundaries`, `TestJoinRefusesPiecesThatCouldBeBinary`; `TestBinaryThatLooksLikeTextGainsANewline`.
+**Tests.** `TestJoinsNeverMergeRecords`, `TestTextDetectorIgnoresWriteBoundaries`, `TestJoinRefusesPiecesThatCouldBeBinary`; `TestKnownBugBinaryThatLooksLikeTextGainsANewline`.

@@ -12,4 +12,4 @@ Cost: in such a command, a stopped script passes behind an unknown binary wrappe
 
 Still open: a real script whose SIGPIPE comes from a pipe other than its stdout. Its status is that of a stopped script, and passing both would give short outputs.
 
-**Test.** `TestLauncherKeepsAPredicate`, `TestBinaryPassesWithSIGPIPEFromAFIFO`, `TestScriptFailsWithSIGPIPEFromAFIFO`.
+**Test.** `TestLauncherKeepsAPredicate`, `TestBinaryPassesWithSIGPIPEFromAFIFO`, `TestKnownBugScriptFailsWithSIGPIPEFromAFIFO`.

@@ -1,4 +1,4 @@
-# N186: debugging traps and variables see the checks (open)
+# N186: debugging traps and variables see the checks (partly open)
 
 **Found by** a model, with the generated commands of `TestGeneratedCommandsKeepTheShellState` and a wider grammar.
 
@@ -13,7 +13,10 @@
 
 **Cause.** The checks are shell functions and groups, and bash treats them as the command's own.
 
-**Not fixed.** The only syntax that hides a status from the ERR trap also disables that trap and `set -e` inside the stage; see [N183](n183-checks-ran-the-err-trap.md).
-Rewriting the action of each trap to skip the checks was not built. Refusing these traps would stop the many commands whose trap only prints a message or exits.
+**Fix.** The submission is refused if such a trap has an action that does more than print to stderr or exit, or if `$BASH_SUBSHELL` stands beside a background subshell or pipeline.
+Refusing every ERR trap would stop the many commands whose trap only cleans up under `set -e`. Hiding the checks from it is not possible: the only syntax for that also disables
+the trap and `set -e` inside the stage; see [N183](n183-checks-ran-the-err-trap.md).
 
-**Test.** `TestDebuggingTrapsSeeTheInsertedChecks`.
+**Still open.** `declare -f` prints the checks, and must stay allowed for `bash -c "$(declare -f f); f"`. `$LINENO` in a substitution mostly goes into a message. The last two forms above are as they were.
+
+**Tests.** `TestCommandThatTheChecksWouldChangeIsRefused`, `TestKnownBugIntrospectionSeesTheChecks`.

@@ -79,9 +79,8 @@ type modelGenerator struct {
 func (g *modelGenerator) pickText(choices ...string) string { return choices[g.IntN(len(choices))] }
 
 func (g *modelGenerator) generateStep(context stepContext) string {
-	g.steps = append(g.steps, context)
 	return g.pickText("./step", "./step", "sh step", "$step", "timeout 600 ./step", "env A=1 ./step", "imported", "eval ./step", "command ./step") +
-		fmt.Sprint(" ", len(g.steps)-1) + g.pickText("", "", " >/dev/null", " 2>>log")
+		" " + g.addStepIndex(context) + g.pickText("", "", " >/dev/null", " 2>>log")
 }
 
 // generateUnrelatedTest returns a statement that tests or discards something other than a step.
@@ -99,7 +98,7 @@ func (g *modelGenerator) generateCommand(depth int, context stepContext) string 
 	indirect.isIndirect = true
 	generateList := func(context stepContext) string { return g.generateList(depth-1, context) }
 	generateCommand := func(context stepContext) string { return g.generateCommand(depth-1, context) }
-	switch untested := context.withoutTest(); g.IntN(18) {
+	switch untested := context.withoutTest(); g.IntN(26) {
 	case 0:
 		return "{ " + generateList(context) + "; }" + g.pickText("", " </dev/null")
 	case 1:
@@ -134,6 +133,23 @@ func (g *modelGenerator) generateCommand(depth int, context stepContext) string 
 		return "( set +e; " + generateList(stepContext{isAfterSetPlusE: true}) + "; true )"
 	case 16:
 		return "{ true | ./step " + g.addStepIndex(context) + "; }"
+	case 17:
+		return "x=$(./step " + g.addStepIndex(context) + ")"
+	case 18:
+		return "( exec ./step " + g.addStepIndex(indirect) + " )"
+	case 19:
+		prefix, suffix, _ := strings.Cut(g.pickText("[[ @ -eq 0 ]]", "((@ == 0))", "let 1+@", "declare x=@", "echo ${step:@}", "$absent : @", "x=@ y=$(:)"), "@")
+		return prefix + "$( { " + generateList(untested) + "; } | wc -c | sed 's/.*/0/')" + suffix
+	case 20:
+		return "{ cat <<E" + fmt.Sprint(depth) + "\n$(./step " + g.addStepIndex(untested) + ")\nE" + fmt.Sprint(depth) + "\n} 2>&2"
+	case 21:
+		return "{ : > >( " + generateList(untested) + " ); wait $!; }"
+	case 22:
+		return "( " + generateList(untested) + "; set +e; sh -c 'exit 3'; set -e )"
+	case 23:
+		return "until ! { " + generateList(context.withTest(false)) + "; }; do break; done"
+	case 24:
+		return "{ time " + generateCommand(context) + "; }"
 	}
 	body := generateList(indirect)
 	name := fmt.Sprint("f", len(g.definitions))
@@ -189,7 +205,7 @@ func TestVerdictsMatchTheSuccessRule(t *testing.T) {
 		g := &modelGenerator{Rand: rand.New(rand.NewPCG(seed, 0))}
 		body := g.generateList(3, stepContext{}) + "\n" + g.generateList(2, stepContext{})
 		body = strings.Join(g.definitions, "") + body
-		header := g.pickText("", "", "set -o pipefail; ", "kill -0 $$; ", "trap 'echo end' EXIT; ", "shopt -s lastpipe; ")
+		header := g.pickText("", "", "set -o pipefail; ", "kill -0 $$; ", "trap 'echo end' EXIT; ", "shopt -s lastpipe; ", "set -x; ", "set -E; trap 'echo error >&2' ERR; ")
 		if strings.Contains(body, "imported") {
 			header += `eval 'imported() { ./step "$1"; }'; `
 		}

@@ -26,50 +26,91 @@ func (b *scriptBuilder) findRefusal() error {
 	return nil
 }
 
-// hasTrapWithEffect reports whether the command may set a trap for signal whose further runs could change the task's result.
-func (b *scriptBuilder) hasTrapWithEffect(signal string) bool {
+// trapCall is a call of trap that sets action, which is a word's text if that has an expansion.
+type trapCall struct {
+	action  string
+	signals []string
+}
+
+func (b *scriptBuilder) listTraps() (traps []trapCall) {
 	for node := range syntax.Preorder(b.file) {
 		call, isCall := node.(*syntax.CallExpr)
 		if !isCall {
 			continue
 		}
 		literals := b.listBuiltinWords(call)
-		if literals[0] != "trap" || !slices.ContainsFunc(literals, func(word string) bool { return strings.EqualFold(word, signal) }) {
+		arguments := slices.DeleteFunc(slices.Clone(call.Args[min(len(call.Args), len(call.Args)-len(literals)+1):]), func(word *syntax.Word) bool { return word.Lit() == "--" })
+		if literals[0] != "trap" || len(arguments) < 2 {
 			continue
-		}
-		arguments := call.Args[len(call.Args)-len(literals)+1:]
-		if arguments[0].Lit() == "--" {
-			arguments = arguments[1:]
 		}
 		action, isLiteral := CompileLiteral(b.masked, arguments[0])
 		if !isLiteral {
 			action = strings.Trim(GetSource(b.source, arguments[0]), `"`)
 		}
-		if len(arguments) > 1 && !strings.HasPrefix(action, "-") && !isHarmlessAction(action) {
-			return true
+		if !strings.HasPrefix(action, "-") {
+			traps = append(traps, trapCall{action, b.listLiterals(arguments[1:])})
 		}
 	}
-	return false
+	return traps
 }
 
-// isHarmlessAction reports whether a trap's action only prints to stderr, or ends in an exit, which no further run follows.
-func isHarmlessAction(action string) bool {
+// hasTrapWithEffect reports whether the command may set a trap for signal whose further runs could change the task's result.
+func (b *scriptBuilder) hasTrapWithEffect(signal string) bool {
+	return slices.ContainsFunc(b.listTraps(), func(trap trapCall) bool {
+		return slices.ContainsFunc(trap.signals, func(name string) bool { return strings.EqualFold(name, signal) }) && !b.isHarmlessAction(trap.action)
+	})
+}
+
+// isHarmlessAction reports whether a trap's action ends in an exit, which no further run follows, or else only prints to
+// stderr and sets variables for such messages.
+func (b *scriptBuilder) isHarmlessAction(action string) bool {
 	file, err := parseFile(action)
 	if err != nil {
 		return false
 	}
 	hasEffect := false
 	for _, statement := range file.Stmts {
-		var name string
-		if call, isCall := statement.Cmd.(*syntax.CallExpr); isCall && len(call.Args) > 0 {
-			name = call.Args[0].Lit()
-		}
-		if name == "exit" {
+		call, _ := statement.Cmd.(*syntax.CallExpr)
+		switch {
+		case printsToStderr(statement):
+		case call == nil:
+			hasEffect = true
+		case len(call.Args) == 0:
+			hasEffect = hasEffect || len(findNodes[*syntax.CmdSubst](statement))+len(findNodes[*syntax.ArithmExp](statement)) > 0 ||
+				slices.ContainsFunc(call.Assigns, func(assignment *syntax.Assign) bool { return b.usesVariable(assignment.Name.Value) })
+		case call.Args[0].Lit() == "exit":
 			return true
+		default:
+			hasEffect = hasEffect || call.Args[0].Lit() != ":" && call.Args[0].Lit() != "true"
 		}
-		hasEffect = hasEffect || name != ":" && name != "true" && !slices.ContainsFunc(statement.Redirs, func(redirect *syntax.Redirect) bool {
-			return redirect.Word.Lit() == "/dev/stderr" || redirect.Op == syntax.DplOut && redirect.Word.Lit() == "2"
-		})
 	}
 	return !hasEffect
+}
+
+func printsToStderr(statement *syntax.Stmt) bool {
+	return slices.ContainsFunc(statement.Redirs, func(redirect *syntax.Redirect) bool {
+		return redirect.Word.Lit() == "/dev/stderr" || redirect.Op == syntax.DplOut && redirect.Word.Lit() == "2"
+	})
+}
+
+// usesVariable reports whether the command or one of its traps expands name, other than in a message on stderr or in a trap's assignment.
+func (b *scriptBuilder) usesVariable(name string) (isUsed bool) {
+	inspectFile := func(file *syntax.File, isTrap bool) {
+		syntax.Walk(file, func(node syntax.Node) bool {
+			switch node := node.(type) {
+			case *syntax.Stmt:
+				return !printsToStderr(node) && (!isTrap || !isAssignment(node))
+			case *syntax.ParamExp:
+				isUsed = isUsed || node.Param != nil && node.Param.Value == name
+			}
+			return true
+		})
+	}
+	inspectFile(b.file, false)
+	for _, trap := range b.listTraps() {
+		if file, err := parseFile(trap.action); err == nil {
+			inspectFile(file, true)
+		}
+	}
+	return isUsed
 }

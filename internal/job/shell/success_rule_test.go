@@ -406,18 +406,20 @@ func TestKeywordOptionIsRefused(t *testing.T) {
 func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
 	const function = "f() { grep X /dev/null; }; "
 	for text, expected := range map[string]string{
-		"trap 'echo $BASH_COMMAND' DEBUG; true":             "DEBUG trap",
-		`builtin trap -- "((count += $step))" EXIT debug`:   "DEBUG trap",
-		"set -T; trap 'echo returned' RETURN; grep X $F":    "RETURN trap",
-		function + "trap 'echo error' ERR; ! f":             "ERR trap",
-		function + "set -E; trap 'echo error' ERR; f | cat": "ERR trap",
-		function + "set -E; trap 'rm -f x' ERR; f & wait":   "ERR trap",
-		"(echo $BASH_SUBSHELL) & wait":                      "BASH_SUBSHELL",
+		"trap 'echo $BASH_COMMAND' DEBUG; true":                   "DEBUG trap",
+		`builtin trap -- "((count += $step))" EXIT debug`:         "DEBUG trap",
+		"set -T; trap 'echo returned' RETURN; grep X $F":          "RETURN trap",
+		function + "trap 'echo error' ERR; ! f":                   "ERR trap",
+		function + "set -E; trap 'echo error' ERR; f | cat":       "ERR trap",
+		function + "set -E; trap 'rm -f x' ERR; f & wait":         "ERR trap",
+		"trap 'last=$BASH_COMMAND' DEBUG; trap 'echo $last' EXIT": "DEBUG trap",
+		"(echo $BASH_SUBSHELL) & wait":                            "BASH_SUBSHELL",
 	} {
 		require.ErrorContains(t, Validate(text), expected, text)
 	}
 	runRuleCases(t, []ruleCase{
 		{`trap 'echo "$BASH_COMMAND" >&2' DEBUG; echo a; trap - DEBUG; trap DEBUG; trap -p DEBUG`, ""},
+		{`set -T; trap 'last=$current; current=$BASH_COMMAND' DEBUG; trap 'echo "after $last" >&2' EXIT; echo "$(seq 3 | wc -l)"`, ""},
 		{"g() { trap 'echo returned' RETURN; grep X /dev/null; }; g; echo $BASH_SUBSHELL", ""},
 		{function + "trap 'echo error' ERR; if ! f; then echo a; fi; f | cat; f & wait", ""},
 		{function + `set -E; trap "echo error in $0 >/dev/stderr" ERR; f | cat; ! f`, ""},
