@@ -157,7 +157,7 @@ func (s *store) openDatabase(name string) (*database, error) {
 	}
 	addEventLogging(options.EventListener, s.group.logger)
 	var err error
-	if d.DB, err = pebble.Open(s.getPath(name), options); err != nil {
+	if d.DB, err = openPebble(s.getPath(name), options); err != nil {
 		d.cancel()
 		return nil, err
 	}
