@@ -31,6 +31,8 @@ func (c *copySet) composeBlob(ctx context.Context, sources []*blobpb.Blob) (*blo
 	}
 	holders := slices.SortedFunc(maps.Keys(heldBytes), func(a, b rpc.NodeID) int { return cmp.Compare(heldBytes[b], heldBytes[a]) })
 
+	ctx, cancel := withTransferTimeout(ctx, size)
+	defer cancel()
 	var composeErr error
 	label := c.getLabel()
 	for len(c.durable) == 0 {

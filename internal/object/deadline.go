@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/blob"
 )
 
 const (
@@ -51,6 +53,15 @@ func getStepTimeout(ctx context.Context) time.Duration {
 // WithStepTimeout returns the context of the next wait for the cluster.
 func WithStepTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, getStepTimeout(ctx))
+}
+
+// withTransferTimeout returns the context for creating the copies of a blob. Only a large one may take any time.
+func withTransferTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+	if size <= blob.MaxSmallSize {
+		return WithStepTimeout(ctx)
+	}
+	ClearRequestDeadline(ctx)
+	return context.WithCancel(ctx)
 }
 
 // WithTotalTimeout is context.WithTimeout for a timeout that counts from the start of ctx's request.

@@ -61,3 +61,11 @@ func (s *Service) StoreSlowly(
 	})
 	return copies.replicateMissing(ctx, int64(len(small.Data)), small.Checksum)
 }
+
+// DuplicateBlob makes the copies of a CopyObject, and discards them.
+func (s *Service) DuplicateBlob(ctx context.Context, bucket *clusterpb.Bucket, source *blobpb.Blob) error {
+	copies := s.openCopySet(bucket, "key", Destination{})
+	defer copies.close()
+	_, err := copies.duplicateBlob(ctx, source)
+	return err
+}

@@ -14,10 +14,10 @@ import (
 // of stored, it adds the copies that the current map requires, updates stored.Copies and proposes again.
 func (c *copySet) retryStalePlacement(ctx context.Context, err error, stored *blobpb.Blob, propose func(context.Context, *metadatapb.BucketRef) error) error {
 	for errors.Is(err, metadata.ErrStalePlacement) {
-		var relocated *blobpb.Blob
-		// Replication takes time in proportion to the size, so it has no timeout.
-		if relocated, err = c.replicateMissing(ctx, stored.Size, stored.Checksum); err != nil {
-			return err
+		transferCtx, cancel := withTransferTimeout(ctx, stored.Size)
+		relocated, replicationErr := c.replicateMissing(transferCtx, stored.Size, stored.Checksum)
+		if cancel(); replicationErr != nil {
+			return replicationErr
 		}
 		// The earlier copies stay: a delivery from before the fence may have linked them.
 		stored.Copies, c.proposed = relocated.Copies, slices.Concat(c.proposed, relocated.Copies)

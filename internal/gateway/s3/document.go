@@ -11,7 +11,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/mobula-store/mobula/internal/gateway/auth"
-	"github.com/mobula-store/mobula/internal/object"
 )
 
 const (
@@ -194,7 +193,6 @@ func (e *exchange) runWithKeepAlive(writesVersion bool, work func() error) error
 		return err
 	}
 	e.keepAdmitted()
-	object.ClearRequestDeadline(e.ctx)
 	finished := make(chan struct{})
 	var sender sync.WaitGroup
 	sender.Go(func() {
