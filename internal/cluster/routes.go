@@ -87,9 +87,11 @@ func (m *Member) listRoutes(clusterMap *Map) (routes []route) {
 }
 
 // listPingTargets returns live nodes, in an order of this node's own. It returns none for a site without a live control
-// replica, whose nodes may be live only through the witness.
+// replica, whose nodes may be live only through the witness, and none while this node hears no replica, since its table is then old.
 func (m *Member) listPingTargets(clusterMap *Map, r route) (targets []rpc.NodeID) {
-	if !clusterMap.hasLiveControlReplica(r.site, m.IsLive) {
+	var hasSource bool
+	m.updateSelector(func(selector *sourceSelector) { hasSource = selector.isResponsive(selector.source) })
+	if !hasSource || !clusterMap.hasLiveControlReplica(r.site, m.IsLive) {
 		return nil
 	}
 	for _, node := range clusterMap.ListNodes(r.role) {
