@@ -1,0 +1,40 @@
+# Small writes on a narrow link
+
+**Problem.** After 20 s at 120% of an 8 MB/s link, no PUT succeeded, even at 35% ([N835](bugs/n835-narrow-link-collapses-writes.md)).
+Each slow copy was hedged up to seven times, and the copies of failed writes stayed in a queue of 128 MiB for each connection.
+
+## Options
+
+Only the last was built. The others were rejected on paper, for these reasons.
+
+| Option | Why not |
+| --- | --- |
+| A token for each hedge, unless the transport suspects the node | Pings queue behind the copies, so a full link makes every node suspect. And 200 tokens are 200 MiB, or 26 s of that link. |
+| Only drop queued copies at their deadline | A FIFO queue under overload then serves each copy just before its write fails. The kernel's buffers cannot be emptied either. |
+| Refuse while a site's latest answer took over 1 s | It reopens to the whole backlog at once. Twelve connections that share 2 MB/s then take 6 s for 1 MiB each, and the transport closes them after 3 s of silence. |
+| A window of unanswered bytes for each site | A silent node's copies would hold it. Excluding them needs an order among connections that TCP does not give. |
+| The gateway's limiter | It counts requests, admits at least 512, and does not cover tasks' outputs. |
+| **A window of the bytes of unfinished writes** | Chosen. A hedge ends the write, so a silent node holds nothing for long. |
+
+## Design
+
+- The window has no limit until a write takes over 1 s. It then becomes what the path has carried in 1 s, and at least 1 MiB. Quicker writes widen it by up to their size. A write waits for 1 s, and then gets `SlowDown`.
+- A hedge costs a token for each 32 KiB. The first hedge of a node that has answered nothing for half the hedge delay is free, unless the window has seen congestion within 5 s.
+- The transport drops any request whose timeout has passed in its queue. That covers the backlog from before the window has a limit.
+
+## Results
+
+One run each, on a shared machine, with open-loop PUTs through two gateways. The figures are shares of the link's rate.
+
+| Link, object | Offered | Confirmed before | Confirmed now | Link use now |
+| --- | --- | --- | --- | --- |
+| 8 MB/s, 200 KB | 120% | | 98% | 100% |
+| | then 35% | 0% | 35% | 37% |
+| 3 MB/s, 1 MB | 60%, from the start | | 56% | 84% |
+| | then 800% | | 89% | 96% |
+| | then 60% | | 60% | 62% |
+
+The 84% are free hedges, while the estimate of the usual latency still rises from zero.
+
+**Not measured:** K24, whose scripts need 20 idle cores, and the peak write rate. A write takes two more mutexes.
+A path whose latency exceeds 1 s at any load leaves each writer 1 MiB at a time.
