@@ -21,3 +21,13 @@ func TestResultOfAnEarlierVersionRunsAgain(t *testing.T) {
 		require.Equal(t, version >= format.Version4, len(reusable) == 1, "version %d", version)
 	}
 }
+
+func TestResultOfAnotherJoinRunsAgain(t *testing.T) {
+	newPlan := func(joinsText bool) *jobpb.Plan {
+		plan := &jobpb.Plan{Stages: []*jobpb.Stage{{Commands: []string{"cat"}}}, PieceSize: 1 << 20, JoinsText: joinsText}
+		plan.MapDigest = computeMapDigest(plan)
+		return plan
+	}
+	require.True(t, canReuseResults(newPlan(true), newPlan(true)))
+	require.False(t, canReuseResults(newPlan(true), newPlan(false)))
+}
