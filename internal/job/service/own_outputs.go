@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -110,6 +111,12 @@ func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, 
 		if err != nil {
 			return err
 		}
+		newRejection := func(id, agreement string) error {
+			return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote with %s "+
+				"and the same %s; delete that job's outputs, narrow the inputs, or write to a prefix outside them",
+				jobplan.Location{Bucket: target.bucket.Name, Key: keyByJobID[id]}, id, agreement, target.flag)
+		}
+		var repeatedID atomic.Pointer[string]
 		group, groupContext := errgroup.WithContext(ctx)
 		group.SetLimit(maxConcurrentWriterCount)
 		for _, id := range slices.Sorted(maps.Keys(keyByJobID)) {
@@ -121,20 +128,21 @@ func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, 
 				if err != nil {
 					return err
 				}
-				agreement := "the same INPUT arguments"
-				if !slices.Contains(listDestinationDigests(writer.Plan), plan.DestinationDigests[index]) {
-					agreement = "the same commands, from inputs that are selected again,"
-					if isRepeated, err := s.repeatsWriter(groupContext, resolved, writer, target, keyByJobID[id]); !isRepeated {
-						return err
-					}
+				if slices.Contains(listDestinationDigests(writer.Plan), plan.DestinationDigests[index]) {
+					return newRejection(id, "the same INPUT arguments")
 				}
-				return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote with %s "+
-					"and the same %s; delete that job's outputs, narrow the inputs, or write to a prefix outside them",
-					jobplan.Location{Bucket: target.bucket.Name, Key: keyByJobID[id]}, id, agreement, target.flag)
+				isRepeated, err := s.repeatsWriter(groupContext, resolved, writer, target, keyByJobID[id])
+				if isRepeated {
+					repeatedID.Store(&id)
+				}
+				return err
 			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
+		}
+		if id := repeatedID.Load(); id != nil {
+			return newRejection(*id, "the same commands, from inputs that are selected again,")
 		}
 	}
 	return nil
