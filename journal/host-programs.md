@@ -34,6 +34,7 @@ and cannot compare nodes. An image pins all of them.
 ## Cost
 
 A job on the host writes its record once more for each batch that follows new programs, normally once. Jobs in an image pay nothing.
+While a site is absent, that write keeps a result from reaching even a majority. If the scheduler dies then, a task of under a second runs again, since its node retains only longer ones' results.
 CPU time of the runner, three alternating runs on one core of a shared machine at a load average of 90, with the other changes of N796 to N824:
 
 | Task | Before, µs | After, µs |

@@ -4,6 +4,7 @@ package scheduler
 // its record before a result commits, for a successor and for the jobs that reuse it. See journal/host-programs.md.
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // maxRecordedProgramCount bounds a record. Further programs are compared only until the scheduler changes.
@@ -69,6 +71,16 @@ func (r *runner) recordHostPrograms() error {
 	if len(programs) == set.recordedCount || format.GetActive() < format.Version5 {
 		return nil
 	}
+	// That write waits for an absent site without an error.
+	ctx, cancel := context.WithCancel(r.ctx)
+	defer cancel()
+	go func() {
+		for wait.Sleep(ctx, checkpointInterval) == nil {
+			r.post(func() {
+				r.machine.recordWaiting("cannot commit an output: the metadata has not confirmed the job's record")
+			})
+		}
+	}()
 	_, err := r.updateRecord(func(record *jobpb.Record) { record.HostPrograms = programs })
 	if err == nil {
 		set.recordedCount = len(programs)

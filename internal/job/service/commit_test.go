@@ -163,7 +163,8 @@ func TestLongTaskIsNotRepeatedForASuccessor(t *testing.T) {
 	f.putNumbers(1)
 	// Only the east's node can run the task.
 	f.cluster.KillNode("west-storage-1")
-	id := f.submitJob(f.newSpec(mapPhase(f.gateCommand + "; date +%s%N")))
+	// A node retains the result of a task from one second on.
+	id := f.submitJob(f.newSpec(mapPhase(f.gateCommand + "; sleep 1; date +%s%N")))
 	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.RunningCount == 1 })
 	replicas := []string{"west-metadata-1", "west-metadata-2"}
 	for _, name := range replicas {
