@@ -52,6 +52,8 @@ type SnapshotRequest struct {
 	// IsTransient marks a snapshot that only its caller's request reads. Like a read, it needs a majority and not both
 	// sites: if a forced recovery loses the pins, its queries fail.
 	IsTransient bool
+	// SkipsMatching leaves Snapshot.SelectorMatched nil, which saves a scan of the selectors' prefixes.
+	SkipsMatching bool
 }
 
 func (r SnapshotRequest) getDelivery() delivery {
@@ -77,7 +79,7 @@ func (c *Client) PinSnapshot(ctx context.Context, request SnapshotRequest) (*Sna
 		return nil, rpc.Errorf(rpc.Invalid, "%w", err)
 	}
 	snapshot, err := c.runBarrier(ctx, request)
-	if err == nil && len(request.Selectors) > 0 {
+	if err == nil && len(request.Selectors) > 0 && !request.SkipsMatching {
 		snapshot.SelectorMatched, err = c.matchSelectors(ctx, snapshot, len(request.Selectors))
 	}
 	if err != nil {

@@ -31,7 +31,12 @@ func startMetadataCluster(t *testing.T) (*object.Service, *clustertest.Cluster) 
 			server, err := metadata.NewServer(node.Host, records, nil, node.Logger)
 			require.NoError(t, err)
 			node.AddCleanup(server.Close)
-		} else if node.Site == clustertest.East && !node.HasRole(clusterpb.Role_ROLE_STORAGE) {
+		} else if node.HasRole(clusterpb.Role_ROLE_STORAGE) {
+			store, err := blob.OpenStore(blob.Config{FS: node.FS, Directory: "/blobs", Logger: node.Logger})
+			require.NoError(t, err)
+			node.AddCleanup(func() { _ = store.Close() })
+			blob.Serve(node.Transport, store, blob.NewClient(node.Transport))
+		} else if node.Site == clustertest.East {
 			objects = object.NewService(node.Member, records, blob.NewClient(node.Transport), node.Logger)
 		}
 	}})

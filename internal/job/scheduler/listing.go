@@ -37,10 +37,13 @@ func (s rowKeySet) hasKey(rowKey []byte) bool {
 func (r *runner) addInputTasks(finished rowKeySet) error {
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
-	source, err := table.OpenSource(ctx, r.objects, r.initial.Plan)
+	// The results of earlier schedulers have been counted, so the status lacks only the inputs that are not yet listed.
+	defer time.AfterFunc(r.memory.countTimeout, r.markListed).Stop()
+	source, releaseSource, err := r.openSource(ctx)
 	if err != nil {
 		return err
 	}
+	defer releaseSource()
 	scans := make([]table.Scan, len(r.initial.Plan.SnapshotIndexes))
 	for shard := range scans {
 		scans[shard] = source.NewScan(shard)
@@ -157,28 +160,37 @@ func (r *runner) loadReusableOutputs(record *jobpb.Record, changes service.HostC
 	if isSmall {
 		err = load()
 	}
-	for err == nil && reusable == nil {
+	if err != nil || reusable != nil {
+		return reusable, err
+	}
+	err = r.waitForMemory(reuseWaitingReason, func(isCancelled bool) (isDone bool, err error) {
 		err = runWithPermit(r.ctx, r.memory.reusableLoads, func() error {
 			if r.memory.reusableSize.Load() >= r.memory.reusableLimit {
 				return nil
 			}
 			return load()
 		})
-		if err != nil || reusable != nil {
-			break
+		return reusable != nil || isCancelled, err
+	})
+	return reusable, err
+}
+
+// waitForMemory repeats tryLoad until that is done or fails. The job's status has reason meanwhile.
+func (r *runner) waitForMemory(reason string, tryLoad func(isCancelled bool) (isDone bool, err error)) error {
+	defer r.post(func() { r.listing.waiting = "" })
+	for isCancelled := false; ; {
+		if isDone, err := tryLoad(isCancelled); isDone || err != nil {
+			return err
 		}
-		isCancelled, _ := queryLoop(r, func() bool {
-			r.listing.waiting = reuseWaitingReason
+		isCancelled, _ = queryLoop(r, func() bool {
+			r.listing.waiting = reason
 			return r.machine.cancellation != nil
 		})
-		if isCancelled {
-			break
-		}
 		r.markPaused()
-		err = wait.Sleep(r.ctx, tickInterval)
+		if err := wait.Sleep(r.ctx, tickInterval); err != nil {
+			return err
+		}
 	}
-	r.post(func() { r.listing.waiting = "" })
-	return reusable, err
 }
 
 // hasFewResults reports whether the jobs with these IDs, which may be empty, have at most smallResultCount results in stage.

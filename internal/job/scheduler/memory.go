@@ -5,6 +5,7 @@ package scheduler
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -36,12 +37,20 @@ type memoryBudget struct {
 	listedSize, reusableSize   atomic.Int64
 	// reusableLoads admits one job at a time, because the size of its results is known only afterwards.
 	scans, resultScans, reusableLoads *semaphore.Weighted
+
+	tables          tableBudget
+	smallTableLimit int64
+	tableLoads      *semaphore.Weighted
+	// countTimeout is the time for which a job's listing keeps its status waiting for the input count.
+	countTimeout time.Duration
 }
 
 func newMemoryBudget() *memoryBudget {
 	return &memoryBudget{
 		listedLimit: maxListedSize, reusableLimit: maxReusableSize, uncountedJobLimit: maxUncountedJobCount,
 		scans: semaphore.NewWeighted(maxScanCount), resultScans: semaphore.NewWeighted(maxResultScanCount), reusableLoads: semaphore.NewWeighted(1),
+		tables: tableBudget{freeSize: maxTableSize, sizeByOwner: map[uint64]int64{}}, smallTableLimit: smallTableSize,
+		tableLoads: semaphore.NewWeighted(maxTableLoadCount), countTimeout: listingTimeout - 500*time.Millisecond,
 	}
 }
 

@@ -19,6 +19,8 @@ import (
 const (
 	// schedulerResponseTimeout is how long a scheduler may take to answer, beyond the requested wait.
 	schedulerResponseTimeout = 4 * time.Second
+	// inputCountTimeout bounds the gateway's own count of a job's inputs.
+	inputCountTimeout = 3 * time.Second
 	// maxConcurrentStatusCount bounds the calls to schedulers of one listing.
 	maxConcurrentStatusCount = 64
 )
@@ -113,15 +115,18 @@ func (s *Service) countProgress(ctx context.Context, user *clusterpb.User, id st
 	status := s.formatStatus(record)
 	status.SucceededCount, status.FailedCount = max(0, counts[0].Succeeded-publishingCount), counts[0].Failed
 	status.Waiting = cmp.Or(job.DescribeSiteOutage(s.objects.Member), "a scheduler is taking over the job")
-	if status.InputCount == 0 || status.InputCountIsLowerBound {
-		inputs, err := s.describeInputs(ctx, record.Plan, nil)
-		if err != nil {
+	// A job whose count is slow, or whose scheduler has stored a partial one, gets a lower bound.
+	if status.InputCount == 0 && !status.InputCountIsLowerBound {
+		countCtx, cancel := context.WithTimeout(ctx, inputCountTimeout)
+		defer cancel()
+		inputs, err := s.describeInputs(countCtx, record.Plan, nil)
+		if err != nil && countCtx.Err() == nil {
 			// The job may have ended and released its snapshot.
 			return nil, rpc.Errorf(rpc.NotReady, "count the inputs of job %s: %w", id, err)
 		}
-		status.InputCount, status.HiddenCount = inputs.InputCount, inputs.HiddenCount
-		status.InputCountIsLowerBound = false
+		status.InputCount, status.HiddenCount, status.InputCountIsLowerBound = inputs.InputCount, inputs.HiddenCount, err != nil
 	}
+	status.InputCount = max(status.InputCount, status.SucceededCount+status.FailedCount)
 	return status, nil
 }
 

@@ -192,6 +192,8 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	resolved.snapshot.ID = plan.Id + snapshotIDSeparator + rand.Text()[:12]
 	deleteTableKey := s.startTableStore(ctx, resolved)
 	defer func() { go deleteTableKey() }()
+	// A cell of a sheet that selects nothing fails only its row.
+	resolved.snapshot.SkipsMatching = resolved.table.HasSheet()
 	snapshot, err := s.objects.Metadata.PinSnapshot(ctx, resolved.snapshot)
 	if errors.Is(err, metadata.ErrStaleBucket) {
 		_, refreshErr := s.objects.RefreshMap(ctx)
@@ -201,7 +203,7 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 		return err
 	}
 	plan.SnapshotId, plan.SnapshotIndexes = snapshot.ID, snapshot.Indexes
-	if index := slices.Index(snapshot.SelectorMatched[:len(resolved.selectors)], false); index >= 0 && !resolved.table.HasSheet() {
+	if index := slices.Index(snapshot.SelectorMatched, false); index >= 0 && index < len(resolved.selectors) {
 		err = newNoMatchError(resolved.selectors[index])
 	} else if err = s.rejectOwnOutputs(ctx, resolved, snapshot); err == nil {
 		err = s.summarizeAssets(ctx, plan, resolved.assets)

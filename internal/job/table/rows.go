@@ -152,8 +152,9 @@ func (s *tableSource) listMatches(bucketName string, pattern *tablepb.Pattern) (
 			continue
 		}
 		prefix := string(jobplan.AppendInputName(nil, jobplan.Location{Bucket: bucketName, Key: selection.Prefix}))
-		start, _ := slices.BinarySearch(s.listed, prefix)
-		for _, name := range s.listed[start:] {
+		candidates := s.listCandidates(selection)
+		start, _ := slices.BinarySearch(candidates, prefix)
+		for _, name := range candidates[start:] {
 			if !strings.HasPrefix(name, prefix) || len(keys)-earlierCount > maxRowObjectCount {
 				break
 			}

@@ -17,6 +17,8 @@ import (
 // the same tasks in the same order. A task that cannot run has its failure set.
 type Source interface {
 	NewScan(stream int) Scan
+	// EstimateSize returns the bytes that the source holds for the keys of its inputs.
+	EstimateSize() int64
 }
 
 // Scan holds no page between calls of ScanPages.
@@ -31,11 +33,12 @@ type Scan interface {
 }
 
 // OpenSource returns the plan's table, or else the listing of its snapshot.
-func OpenSource(ctx context.Context, objects *object.Service, plan *jobpb.Plan) (Source, error) {
+// It fails with ErrListingTooLarge if the source would hold more than maxSize bytes, unless that is 0.
+func OpenSource(ctx context.Context, objects *object.Service, plan *jobpb.Plan, maxSize int64) (Source, error) {
 	if plan.Table == nil {
 		return listingSource{objects.Metadata, plan}, nil
 	}
-	return openTable(ctx, objects, plan)
+	return openTable(ctx, objects, plan, maxSize)
 }
 
 type listingSource struct {
@@ -47,6 +50,8 @@ func (s listingSource) NewScan(stream int) Scan {
 	return listingScan{jobplan.NewInputScan(s.records, s.plan, stream)}
 }
 
+func (listingSource) EstimateSize() int64 { return 0 }
+
 type listingScan struct{ *jobplan.InputScan }
 
 func (s listingScan) GetHiddenCount() int64 { return s.HiddenCount }
@@ -56,7 +61,7 @@ func (s listingScan) GetHiddenCount() int64 { return s.HiddenCount }
 func ScanTasks(
 	ctx context.Context, objects *object.Service, plan *jobpb.Plan, visit func([]*jobpb.Task) error,
 ) (hiddenCount int64, err error) {
-	source, err := OpenSource(ctx, objects, plan)
+	source, err := OpenSource(ctx, objects, plan, 0)
 	if err != nil {
 		return 0, err
 	}

@@ -5,14 +5,10 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/table/tablepb"
-	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 )
@@ -40,8 +36,11 @@ type tableSource struct {
 	numberWidth                 int
 	// listed has the sorted row keys of a scan of the snapshot. They are the rows of a job without a sheet.
 	// With one they have no position, and are the candidates for its prefixes and globs.
-	listed      []string
-	hiddenCount int64
+	listed []string
+	// listedByGlob has a part of listed for some globs. listedSize estimates the memory of both, and maxListedSize bounds it unless it is 0.
+	listedByGlob              map[string][]string
+	listedSize, maxListedSize int64
+	hiddenCount               int64
 }
 
 // axis is one --each.
@@ -60,8 +59,8 @@ func newAxis(each *tablepb.Each) (a axis) {
 	return a
 }
 
-func openTable(ctx context.Context, objects *object.Service, plan *jobpb.Plan) (_ *tableSource, err error) {
-	s := &tableSource{objects: objects, plan: plan}
+func openTable(ctx context.Context, objects *object.Service, plan *jobpb.Plan, maxSize int64) (_ *tableSource, err error) {
+	s := &tableSource{objects: objects, plan: plan, maxListedSize: maxSize}
 	if s.pinned, err = GetPinnedObject(ctx, objects.Metadata, plan); err != nil {
 		return nil, err
 	}
@@ -93,31 +92,6 @@ func (s *tableSource) load(ctx context.Context) error {
 }
 
 func (s *tableSource) hasSheet() bool { return len(s.header.Columns) > 0 }
-
-func (s *tableSource) listSnapshot(ctx context.Context) error {
-	var mutex sync.Mutex
-	addPage := func(page metadata.SnapshotPage) error {
-		mutex.Lock()
-		defer mutex.Unlock()
-		s.hiddenCount += page.HiddenCount
-		for _, pinned := range page.Objects {
-			if rowKey := jobplan.GetRowKey(s.plan, &jobpb.Task{Input: pinned}); !s.hasSheet() {
-				s.listed = append(s.listed, string(rowKey))
-			} else if pinned.Object != nil {
-				s.listed = append(s.listed, string(jobplan.GetMatchKey(0, rowKey)))
-			}
-		}
-		return nil
-	}
-	snapshot := &metadata.Snapshot{ID: s.plan.SnapshotId, Indexes: s.plan.SnapshotIndexes}
-	group, ctx := errgroup.WithContext(ctx)
-	for shard := range uint32(len(snapshot.Indexes)) {
-		group.Go(func() error { return s.objects.Metadata.ScanSnapshot(ctx, snapshot, shard, nil, addPage) })
-	}
-	err := group.Wait()
-	slices.Sort(s.listed)
-	return err
-}
 
 func (s *tableSource) NewScan(stream int) Scan {
 	numbering := jobplan.NewTaskNumbering(s.objects.Metadata, s.plan, stream, len(s.plan.SnapshotIndexes))
