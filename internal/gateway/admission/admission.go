@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // Controller holds the limits of one gateway.
@@ -80,6 +82,17 @@ func (t *Ticket) ReserveMemory(ctx context.Context, purpose Purpose, size int64)
 		return err
 	}
 	t.reservation = next
+	return nil
+}
+
+// ReserveSpareMemory is ReserveMemory for a request that can continue without it. It fails at once unless the gateway has memory to spare.
+func (t *Ticket) ReserveSpareMemory(purpose Purpose, size int64) error {
+	if next := (reservation{account{t.UserID, purpose}, size}); size > t.reservation.size {
+		if !t.controller.memory.tryReplace(t.reservation, next, minSpareBytes) {
+			return rpc.Errorf(rpc.Overloaded, "the gateway has no %d bytes to spare", size)
+		}
+		t.reservation = next
+	}
 	return nil
 }
 

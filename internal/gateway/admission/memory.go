@@ -15,6 +15,8 @@ const (
 	shareRatio = 3
 	// MaxReservationBytes is the share of an account on an idle gateway.
 	MaxReservationBytes = maxMemoryBytes / (shareRatio + 1) * shareRatio
+	// minSpareBytes stays free of memory that only makes a request faster.
+	minSpareBytes = maxMemoryBytes / 4 * 3
 	// SmallBytes bounds the buffers of a small request. Those have an account of their own, whatever their purpose.
 	SmallBytes = 64 << 10
 	// minReservationBytes covers a connection's own buffers and stack.
@@ -67,13 +69,14 @@ func (b *memoryBudget) addUsage(owner account, size int64) int64 {
 	return used
 }
 
-func (b *memoryBudget) tryReplace(previous, next reservation) bool {
+// tryReplace also fails if less than minFreeBytes would stay free.
+func (b *memoryBudget) tryReplace(previous, next reservation, minFreeBytes int64) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if previous.size > 0 {
 		b.addUsage(previous.account, -previous.size)
 	}
-	if used := b.addUsage(next.account, next.size); used <= shareRatio*b.freeBytes {
+	if used := b.addUsage(next.account, next.size); used <= shareRatio*b.freeBytes && b.freeBytes >= minFreeBytes {
 		return true
 	}
 	b.addUsage(next.account, -next.size)
@@ -83,7 +86,7 @@ func (b *memoryBudget) tryReplace(previous, next reservation) bool {
 
 // replace keeps previous if it fails.
 func (b *memoryBudget) replace(ctx context.Context, previous, next reservation) error {
-	for attempt := 1; !b.tryReplace(previous, next); attempt++ {
+	for attempt := 1; !b.tryReplace(previous, next, 0); attempt++ {
 		if attempt == memoryAttemptCount || wait.Sleep(ctx, memoryTimeout/memoryAttemptCount) != nil {
 			return rpc.Errorf(rpc.Overloaded, "the gateway is overloaded: this user's %s have used their share of its memory, and %d more bytes did not become free within %s",
 				next.purpose, next.size-previous.size, memoryTimeout)

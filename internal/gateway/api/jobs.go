@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/gateway/admission"
 	"github.com/mobula-store/mobula/internal/invocation"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -108,7 +109,7 @@ func (h *handler) listJobs(c *call) (*api.JobList, error) {
 		return nil, err
 	}
 	parameters := c.URL.Query()
-	return h.jobs.ListJobs(c.Context(), c.user, api.JobQuery{
+	return h.jobs.ListJobs(c.withMemoryReserver(admission.Documents), c.user, api.JobQuery{
 		State: api.JobState(parameters.Get("state")), Name: parameters.Get("name"), NewestFirst: isNewestFirst,
 		Limit: int(limit), Cursor: parameters.Get("cursor"),
 	})
@@ -142,7 +143,7 @@ func (h *handler) streamResults(c *call) error {
 	output := bufio.NewWriterSize(c.response, streamBufferBytes)
 	encoder := json.NewEncoder(output)
 	var visitedCount int64
-	err = h.jobs.ScanResults(c.Context(), c.user, c.PathValue("id"), failedOnly, func(result *api.TaskResult) error {
+	err = h.jobs.ScanResults(c.withMemoryReserver(admission.Downloads), c.user, c.PathValue("id"), failedOnly, func(result *api.TaskResult) error {
 		if visitedCount++; visitedCount <= skipCount {
 			return nil
 		}
@@ -185,6 +186,16 @@ func (s *outputStream) Flush() error {
 	return http.NewResponseController(s.response).Flush()
 }
 
+// withMemoryReserver returns the context of a call whose memory depends on the job that it reads.
+func (c *call) withMemoryReserver(purpose admission.Purpose) context.Context {
+	return job.WithMemoryReserver(c.Context(), func(size int64, isOptional bool) error {
+		if isOptional {
+			return c.ticket.ReserveSpareMemory(purpose, size)
+		}
+		return c.ticket.ReserveMemory(c.Context(), purpose, size)
+	})
+}
+
 func (h *handler) streamOutputs(c *call) error {
 	offset, err := c.parseOffset("offset")
 	if err != nil {
@@ -198,7 +209,7 @@ func (h *handler) streamOutputs(c *call) error {
 	}
 	stream := &outputStream{response: c.response}
 	err = stream.writeFromOffset(offset, c.URL.Query().Get("prefix_checksum"), func(offset int64, output io.Writer) error {
-		return writeOutputs(c.Context(), c.user, c.PathValue("id"), api.JoinMode(c.URL.Query().Get("join")), offset, output)
+		return writeOutputs(c.withMemoryReserver(admission.Downloads), c.user, c.PathValue("id"), api.JoinMode(c.URL.Query().Get("join")), offset, output)
 	})
 	if err != nil && !stream.begun {
 		return err

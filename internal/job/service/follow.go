@@ -24,6 +24,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -33,8 +34,12 @@ const (
 	maxFollowInterval = 4 * time.Second
 	// maxFollowListingCount bounds the listings in memory. Afterwards a follower keeps only 8 bytes of each task.
 	maxFollowListingCount = 2
-	// maxFollowedKeyBytes bounds the row keys of one listing. The outputs of a larger job follow its end.
-	maxFollowedKeyBytes = 256 << 20
+	// A job of up to smallFollowedTaskCount tasks does not wait for the listings of others.
+	smallFollowedTaskCount = 4096
+	// maxFollowedKeyBytes bounds the row keys of one listing, each with followedKeyOverheadBytes. The outputs of a larger job follow its end.
+	maxFollowedKeyBytes      = 256 << 20
+	followedKeyOverheadBytes = 48
+	followedHashBytes        = 8
 )
 
 var (
@@ -47,6 +52,7 @@ type follower struct {
 	*Service
 	user   *clusterpb.User
 	record *jobpb.Record
+	status *api.JobStatus
 	seed   maphash.Seed
 	// expectedHashes are those of the row keys after lastRowKey, in order.
 	expectedHashes []uint64
@@ -85,9 +91,9 @@ func (s *Service) FollowOutputs(
 }
 
 // waitForRows returns after duration, or once the job has ended, and updates the record.
-func (f *follower) waitForRows(ctx context.Context, duration time.Duration) error {
+func (f *follower) waitForRows(ctx context.Context, duration time.Duration) (err error) {
 	id := f.record.Plan.Id
-	if _, err := f.GetStatus(ctx, f.user, id, int(duration.Milliseconds())); err != nil {
+	if f.status, err = f.GetStatus(ctx, f.user, id, int(duration.Milliseconds())); err != nil {
 		return err
 	}
 	record, err := f.getVisibleRecord(ctx, f.user, id)
@@ -97,12 +103,33 @@ func (f *follower) waitForRows(ctx context.Context, duration time.Duration) erro
 	return err
 }
 
+// waitForEnd returns early only if ctx ends.
+func (f *follower) waitForEnd(ctx context.Context, id string) {
+	for wait.Sleep(ctx, followInterval) == nil {
+		if status, err := f.GetStatus(ctx, f.user, id, int(maxFollowInterval.Milliseconds())); err == nil && status.State.IsFinal() {
+			return
+		}
+	}
+}
+
+// listTasks fails if the job ends while it waits for the listings of other followers, or lists many tasks.
 func (f *follower) listTasks(ctx context.Context) error {
-	select {
-	case f.followListings <- struct{}{}:
-		defer func() { <-f.followListings }()
-	case <-ctx.Done():
-		return ctx.Err()
+	if f.status.InputCount*followedKeyOverheadBytes > maxFollowedKeyBytes {
+		return errTooManyTasks
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if id := f.record.Plan.Id; f.status.InputCountIsLowerBound || f.status.InputCount > smallFollowedTaskCount {
+		go func() {
+			defer cancel()
+			f.waitForEnd(ctx, id)
+		}()
+		select {
+		case f.followListings <- struct{}{}:
+			defer func() { <-f.followListings }()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 	var mutex sync.Mutex
 	var rowKeys [][]byte
@@ -112,18 +139,25 @@ func (f *follower) listTasks(ctx context.Context) error {
 		defer mutex.Unlock()
 		for _, task := range tasks {
 			rowKeys = append(rowKeys, jobplan.GetRowKey(f.record.Plan, task))
-			size += len(rowKeys[len(rowKeys)-1])
+			size += len(rowKeys[len(rowKeys)-1]) + followedKeyOverheadBytes
 		}
 		if size > maxFollowedKeyBytes {
 			return errTooManyTasks
 		}
 		return nil
 	})
+	if err == nil {
+		err = job.ReserveMemory(ctx, int64(len(rowKeys))*followedHashBytes, len(rowKeys) > smallFollowedTaskCount)
+	}
+	if err != nil {
+		return err
+	}
 	slices.SortFunc(rowKeys, bytes.Compare)
+	f.expectedHashes = make([]uint64, 0, len(rowKeys))
 	for _, rowKey := range rowKeys {
 		f.expectedHashes = append(f.expectedHashes, maphash.Bytes(f.seed, rowKey))
 	}
-	return err
+	return nil
 }
 
 // scanRows implements shuffle.StageRange.ScanRows. It returns once the job has ended.

@@ -28,6 +28,9 @@ const (
 	indexPageSize = 256
 )
 
+// listedJobMemorySize is about the memory of a job's record, its status and the JSON of that.
+const listedJobMemorySize = 8 << 10
+
 // ListJobs returns a page of the user's jobs, or of all jobs for an administrator, in the order of their submission.
 func (s *Service) ListJobs(ctx context.Context, user *clusterpb.User, query api.JobQuery) (*api.JobList, error) {
 	ctx, cancel := object.WithTotalTimeout(ctx, job.RequestTimeout)
@@ -41,6 +44,9 @@ func (s *Service) ListJobs(ctx context.Context, user *clusterpb.User, query api.
 	}
 	limit := cmp.Or(query.Limit, api.MaxJobPageSize)
 	records, err := s.readIndex(ctx, request, limit+1)
+	if err == nil {
+		err = job.ReserveMemory(ctx, int64(len(records))*listedJobMemorySize, false)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -31,6 +31,9 @@ func (s *Service) ScanResults(ctx context.Context, user *clusterpb.User, id stri
 	for stage := range uint32(len(record.Plan.Stages)) {
 		var rowCount int64
 		err := shuffle.ScanRows(ctx, s.objects.Metadata, id, stage, false, func(rows []*metadatapb.TaskResult) (err error) {
+			if err := job.ReserveMemory(ctx, int64(len(rows))*shuffle.ScanMemoryPerRow, false); err != nil {
+				return err
+			}
 			if rowCount += int64(len(rows)); !job.HasEnded(record) && !failedOnly {
 				if rows, err = s.selectLinkedRows(ctx, id, stage, rows); err != nil {
 					return err

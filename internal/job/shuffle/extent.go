@@ -14,9 +14,11 @@ import (
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -28,6 +30,10 @@ const (
 	// A larger extent is streamed when its turn has come.
 	maxPrefetchedSize = 8 << 20
 	outputBufferSize  = 256 << 10
+	// rowMemorySize is about the memory of a decoded result.
+	rowMemorySize = 1 << 10
+	// ScanMemoryPerRow is what a scan of results holds for each row of a page, together with the next page.
+	ScanMemoryPerRow = 2 * rowMemorySize
 )
 
 // ErrUnavailable means that stored bytes are definitively gone: every copy is absent or
@@ -144,10 +150,10 @@ func CopyExtentWithinSite(ctx context.Context, objects *object.Service, extent E
 
 // extentBatch is consecutive extents. data[i] stays nil where extent i is not prefetched or its fetch failed.
 type extentBatch struct {
-	extents []Extent
-	size    int64
-	data    [][]byte
-	fetched chan struct{}
+	extents          []Extent
+	size             int64
+	data             [][]byte
+	fetched, written chan struct{}
 	// isFlushed is set if the next batch may be long in coming.
 	isFlushed bool
 }
@@ -158,6 +164,36 @@ type extentSink struct {
 	objects *object.Service
 	batches chan *extentBatch
 	batch   *extentBatch
+	// unwritten has the batches that have been started, oldest first, from which those that are written are removed.
+	unwritten []batchMemory
+}
+
+// batchMemory is held until written is closed.
+type batchMemory struct {
+	size    int64
+	written chan struct{}
+}
+
+// reserveMemory reads ahead only as far as the request gets memory for that. It fails if there is none for batch alone.
+func (s *extentSink) reserveMemory(batch *extentBatch) error {
+	rowCount := int64(len(batch.extents))
+	own := batchMemory{batch.size + rowCount*rowMemorySize, batch.written}
+	for {
+		s.unwritten = slices.DeleteFunc(s.unwritten, func(earlier batchMemory) bool { return wait.IsClosed(earlier.written) })
+		size := outputBufferSize + own.size + rowCount*ScanMemoryPerRow
+		for _, earlier := range s.unwritten {
+			size += earlier.size
+		}
+		if err := job.ReserveMemory(s.ctx, size, len(s.unwritten) > 0); err == nil || len(s.unwritten) == 0 {
+			s.unwritten = append(s.unwritten, own)
+			return err
+		}
+		select {
+		case <-s.unwritten[0].written:
+		case <-s.ctx.Done():
+			return s.ctx.Err()
+		}
+	}
 }
 
 func (s *extentSink) addExtent(extent Extent) error {
@@ -175,6 +211,10 @@ func (s *extentSink) addExtent(extent Extent) error {
 func (s *extentSink) startBatch(isFlushed bool) error {
 	full := s.batch
 	s.batch, full.fetched, full.isFlushed = &extentBatch{}, make(chan struct{}), isFlushed
+	full.written = make(chan struct{})
+	if err := s.reserveMemory(full); err != nil {
+		return err
+	}
 	select {
 	case s.batches <- full:
 		go full.fetch(s.ctx, s.objects)
@@ -204,7 +244,7 @@ func copyExtents(
 	batches := make(chan *extentBatch, min(minReadAheadCount+nodeCount/nodesPerBatch, maxReadAheadCount))
 	group.Go(func() error {
 		defer close(batches)
-		sink := &extentSink{ctx, objects, batches, &extentBatch{}}
+		sink := &extentSink{ctx: ctx, objects: objects, batches: batches, batch: &extentBatch{}}
 		if err := list(ctx, sink); err != nil {
 			return err
 		}
@@ -216,7 +256,7 @@ func copyExtents(
 		for batch := range batches {
 			<-batch.fetched
 			err := batch.writeTo(ctx, objects, skipping)
-			if err == nil && batch.isFlushed {
+			if close(batch.written); err == nil && batch.isFlushed {
 				err = flushOutput(buffered, output)
 			}
 			if err != nil {
