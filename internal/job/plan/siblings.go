@@ -71,11 +71,22 @@ func newSiblingError(plan *jobpb.Plan, first, second *metadatapb.PinnedObject) e
 		FormatURL(plan, first.BucketId, first.Key), FormatURL(plan, second.BucketId, second.Key))
 }
 
-// CheckSidecarAttempt covers a task with many files, which lists only some as siblings. Two attempts of such a task are
-// taken to write the same names. It also refuses a stale index, for which sidecar must have its attributes.
+// CombineTaskHashes returns Siblings.TaskHash, with 32 bits of the task's identity and 32 of all its keys.
+func CombineTaskHashes(identityHash, keySetHash uint64) uint64 {
+	return identityHash<<32 | keySetHash>>32
+}
+
+// haveWrittenSameKeys reports whether two values of Siblings.TaskHash agree in either half. Two attempts of one task are
+// taken to write the same names.
+func haveWrittenSameKeys(first, second uint64) bool {
+	return first != 0 && second != 0 && (first>>32 == second>>32 || uint32(first) == uint32(second))
+}
+
+// CheckSidecarAttempt covers a task with many files, which lists only some as siblings.
+// It also refuses a stale index, for which sidecar must have its attributes.
 func CheckSidecarAttempt(plan *jobpb.Plan, input, sidecar *metadatapb.PinnedObject) error {
 	own, other := input.GetObject().GetSiblings(), sidecar.GetObject().GetSiblings()
-	if own.GetTaskHash() != 0 && own.TaskHash == other.GetTaskHash() && own.AttemptHash != other.AttemptHash {
+	if haveWrittenSameKeys(own.GetTaskHash(), other.GetTaskHash()) && own.AttemptHash != other.AttemptHash {
 		return newSiblingError(plan, input, sidecar)
 	}
 	return checkIndexVersion(plan, input, sidecar)

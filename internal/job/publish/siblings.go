@@ -25,7 +25,7 @@ func (p *Publication) describeSiblings() {
 	}
 	windowSize := min(len(p.files), maxSiblingCount+1)
 	if windowSize < len(p.files) {
-		taskHash = p.computeTaskHash()
+		taskHash = jobplan.CombineTaskHashes(p.computeTaskHash(), computeKeySetHash(keyHashes))
 	}
 	for index, file := range p.files {
 		start := min(max(0, index-maxSiblingCount/2), len(p.files)-windowSize)
@@ -43,4 +43,8 @@ func (p *Publication) computeTaskHash() uint64 {
 	}
 	stageDigests := jobplan.ListStageDigests(p.plan)[:p.stage+1]
 	return checksum.Compute(fmt.Appendf(nil, "%x %x %x %q", p.plan.MapDigest, stageDigests, argumentDigest, p.getTaskKey()))
+}
+
+func computeKeySetHash(keyHashes []uint64) uint64 {
+	return checksum.Compute(fmt.Append(nil, keyHashes))
 }

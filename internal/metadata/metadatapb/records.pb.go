@@ -764,7 +764,7 @@ type Siblings struct {
 	AttemptHash uint64 `protobuf:"fixed64,1,opt,name=attempt_hash,json=attemptHash,proto3" json:"attempt_hash,omitempty"`
 	// Of the bucket and key of the files that are nearest in the order of names. See ComputeKeyHash.
 	KeyHashes []uint64 `protobuf:"fixed64,2,rep,packed,name=key_hashes,json=keyHashes,proto3" json:"key_hashes,omitempty"`
-	// Zero if key_hashes has all files. Otherwise it covers the task's input and phase, in any job.
+	// Zero if key_hashes has all files. Otherwise see CombineTaskHashes. In version 4 it covers the task's input and phase.
 	TaskHash      uint64 `protobuf:"fixed64,3,opt,name=task_hash,json=taskHash,proto3" json:"task_hash,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
