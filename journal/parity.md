@@ -15,7 +15,7 @@ every 19 months: over a thousand times as often as a double failure of nodes. A 
 The CRC of a 64 KiB block does not say which sector is wrong. The correction tries each run of up to three sectors, 64 candidates for a block, and accepts the one that passes that CRC.
 A wrong one passes with a chance of 1.5 in 10^8, and the CRC-64 of the whole blob checks each repair again. That saves a CRC for each sector.
 
-Because every correction is verified, parity needs no durability. It is a third file that is synced only when a segment is sealed, so a write waits for nothing more. The scrub rewrites it if it differs, which also gives it to old copies.
+Because every correction is verified, parity needs no order of writes. A large copy syncs it beside its other two files, and a segment when it is sealed. The scrub rewrites it if it differs, which also gives it to old copies.
 A segment's parity follows its records once a second, from the page cache, outside the group commit. Old segments get theirs at one a second.
 
 ## The parity of a segment
@@ -43,7 +43,7 @@ A power loss can still separate that trailer from its parity. The renewal after 
 
 ## What is left
 
-Damage of more than 12 KiB in one mebibyte, or of two sectors in one stripe, is not corrected. A small copy is unprotected for its first second, and a copy whose parity a power loss has dropped until the next scrub.
+Damage of more than 12 KiB in one mebibyte, or of two sectors in one stripe, is not corrected. A small copy is unprotected for its first second, and after a power loss for the seconds of writes whose parity was not on the disk, until the next start renews it.
 A last copy with a bad sector in its CRC file, which has about one sector in 1,700 at the mean size, is restored from its own data as before.
 
 ## Under load

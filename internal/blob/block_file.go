@@ -107,6 +107,7 @@ func (w *blockWriter) finish(size int64, sum uint64) error {
 func (w *blockWriter) syncFiles() error {
 	var group errgroup.Group
 	group.Go(w.crcs.Sync)
+	group.Go(w.parity.Sync)
 	return errors.Join(w.data.Sync(), group.Wait())
 }
 

@@ -4,7 +4,7 @@ package blob
 // PATH.data or PATH.segment, stripeCount sectors: sector N is the XOR of the chunk's sectors whose index is N modulo
 // stripeCount. Bytes past the file's end count as zeros.
 //
-// No write waits for parity, which may be missing, stale or damaged: a correction counts only if it passes the bytes' own
+// No small write waits for parity, which may be missing, stale or damaged: a correction counts only if it passes the bytes' own
 // checksum. It is never written back either, since a task that has read the file must still see its verification fail.
 // See journal/parity.md.
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // badSectorFS fails each read that overlaps the range from start to end of a data or segment file.
@@ -165,4 +166,22 @@ func TestParityIsUsedWhileTheOtherCopyDoesNotAnswer(t *testing.T) {
 	actual, err := readBlob(t.Context(), c.client, blob, 0, blob.Size)
 	require.NoError(t, err)
 	requireSameBytes(t, data, actual)
+}
+
+func TestParityOfALargeCopySurvivesAPowerLoss(t *testing.T) {
+	t.Parallel()
+	memory, data := vfs.NewCrashableMem(), makeData(1, 2*chunkSize)
+	store := openTestStore(t, Config{FS: memory}, manualTuning)
+	require.NoError(t, storeData(store, 1, data))
+	disk := memory.CrashClone(vfs.CrashCloneCfg{})
+	flipBit(t, disk, findFile(t, store, dataSuffix), blockSize)
+	require.NoError(t, readWholeBlob(t.Context(), newTestCluster(t, disk, manualTuning), data))
+}
+
+func TestKnownBugDamageBeyondTheParityLosesALastCopy(t *testing.T) {
+	t.Parallel()
+	c, data := newTestCluster(t, vfs.NewMem(), manualTuning), makeData(1, 2*chunkSize)
+	require.NoError(t, storeData(c.east.store, 1, data))
+	overwriteRange(t, c.east.store.fs, findFile(t, c.east.store, dataSuffix), 0, chunkParitySize+sectorSize)
+	testenv.ExpectBug(t, "N378", readWholeBlob(t.Context(), c, data))
 }

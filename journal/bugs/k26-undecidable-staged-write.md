@@ -6,7 +6,7 @@
 
 **Cause.** The restarted node may have lost the copy, so the write may have been confirmed.
 
-**Fix.** Since [K4](k4-unverified-write-replaced-confirmed.md), no existing key is affected. A new key still blocks its listings: an abort could lose a confirmed write, and a finalization could list an object that never existed.
+**Fix.** Since [K4](k4-unverified-write-replaced-confirmed.md), version 3 affected no existing key; version 4 [stages overwrites](../overwrites.md), which widened it to those again. A new key still blocks its listings: an abort could lose a confirmed write, and a finalization could list an object that never existed.
 The nodes that answer see the same in both histories: a copy that never arrived, and one that was confirmed and lost with a rolled-back disk. Only a PUT that waits for its copies before its record avoids that, at a second round trip between the sites for every new key.
 
 Both verdicts were built into `planResolution`, for a write that one node lacks after a restart while the other is silent. Each ended the 503, and neither was kept:

@@ -1,4 +1,4 @@
-# N163: a piped script that closes its stdout can hang (open)
+# N163: a piped script that closes its stdout can hang
 
 **Found by** a model tester of the fix of K11, which caused it.
 
@@ -13,3 +13,5 @@ Once the reader has seen the end, its exit no longer shows whether it needed mor
 But it then could not judge status 141, so a script with `exec > >(tee log)` failed before a slow `head`, which is commoner than this bug. Every piped script also inherited another descriptor.
 
 **Test.** `TestKnownBugReaderMissesTheClosedStdoutOfAScript`.
+
+This describes version 3. [Version 4](../process-tracing.md) fixed it.

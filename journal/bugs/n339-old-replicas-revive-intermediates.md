@@ -1,4 +1,4 @@
-# N339: a restore from old replicas revives a removed job's intermediate outputs (open)
+# N339: a restore from old replicas revives a removed job's intermediate outputs
 
 **Found by** a model tester of the operator's fixes.
 
@@ -9,3 +9,5 @@
 **Why it is open.** No fix was tried: no time was left to have one tested. That route could call `EvictLostIntermediates` too.
 
 **Test.** `TestKnownBugRestoreFromOldReplicasRevivesIntermediateOutputs`.
+
+This describes version 3. [Version 4](../complete-backups.md) fixed it.

@@ -1,4 +1,4 @@
-# N340: a restore revives a removed job's pins without their bytes (open)
+# N340: a restore revives a removed job's pins without their bytes
 
 **Found by** a model tester of the operator's fixes.
 
@@ -9,3 +9,5 @@
 **Why it is open.** No fix was tried: no time was left to have one tested. The documents now name the remedy that works, `job rm`.
 
 **Test.** `TestKnownBugRestoreRevivesThePinsOfARemovedJob`.
+
+This describes version 3. [Version 4](../complete-backups.md) fixed it.

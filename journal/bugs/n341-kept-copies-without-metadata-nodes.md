@@ -1,4 +1,4 @@
-# N341: `site remove` ignores kept copies while the site's metadata nodes are down (open)
+# N341: `site remove` ignores kept copies while the site's metadata nodes are down
 
 **Found by** a model tester of the operator's fixes.
 
@@ -9,3 +9,5 @@
 **Why it is open.** No fix was tried: no time was left to have one tested. Counting the node's first answer would also take garbage for kept copies.
 
 **Test.** `TestKnownBugSiteRemovalIgnoresKeptCopiesWithoutItsMetadataNodes`.
+
+This describes version 3. [Version 4](../access-after-recovery.md) fixed it.
