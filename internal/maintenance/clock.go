@@ -35,12 +35,16 @@ func serveClock(transport *rpc.Transport, getTime func() time.Time) {
 
 // clockBounds tolerate wrong clocks. Some correct one has reached notAhead if most replicas are correct, and some correct one
 // has not passed notBehind if half of the readings are. A stricter notBehind would follow one fast clock while two replicas are down.
-type clockBounds struct{ notAhead, notBehind time.Time }
+type clockBounds struct {
+	notAhead, notBehind time.Time
+	// upperLimit is that stricter one: some correct clock has not passed it if most replicas are correct.
+	upperLimit time.Time
+}
 
 // computeClockBounds requires the readings of a majority of replicaCount. Those that are missing may be the correct ones.
 func computeClockBounds(readings []time.Time, replicaCount int) clockBounds {
 	slices.SortFunc(readings, time.Time.Compare)
-	return clockBounds{notAhead: readings[len(readings)-1-replicaCount/2], notBehind: readings[len(readings)/2]}
+	return clockBounds{notAhead: readings[len(readings)-1-replicaCount/2], notBehind: readings[len(readings)/2], upperLimit: readings[replicaCount/2]}
 }
 
 // ReadReachedTime returns a time that the clocks of most of the shard's replicas have reached.
@@ -72,10 +76,8 @@ func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (cl
 	if len(latest) <= len(replicas)/2 {
 		return clockBounds{}, rpc.Errorf(rpc.NotReady, "%d of the %d replicas of shard %d reported their time, expected a majority", len(latest), len(replicas), shardID)
 	}
-	elapsed := time.Since(startTime)
-	return clockBounds{
-		notAhead: computeClockBounds(earliest, len(replicas)).notAhead.Add(elapsed), notBehind: computeClockBounds(latest, len(replicas)).notBehind.Add(elapsed),
-	}, nil
+	lower, upper, elapsed := computeClockBounds(earliest, len(replicas)), computeClockBounds(latest, len(replicas)), time.Since(startTime)
+	return clockBounds{lower.notAhead.Add(elapsed), upper.notBehind.Add(elapsed), upper.upperLimit.Add(elapsed)}, nil
 }
 
 // FollowClocks keeps package wallclock within the clocks of the first shard's replicas, until ctx ends.
@@ -87,7 +89,7 @@ func FollowClocks(ctx context.Context, member *cluster.Member, logger *slog.Logg
 			wait.Pause(ctx, clockRetryInterval)
 			continue
 		}
-		wallclock.SetBounds(time.Now(), clocks.notAhead, clocks.notBehind)
+		wallclock.SetBounds(time.Now(), clocks.notAhead, clocks.upperLimit)
 		if offset := time.Since(wallclock.Now()); offset.Abs() > time.Second {
 			warnings.Do(func() { logger.Warn("the local clock differs from those of most metadata nodes", "offset", offset) })
 		}

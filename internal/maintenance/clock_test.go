@@ -15,7 +15,7 @@ func TestOneWrongClockCannotAdvanceExpiry(t *testing.T) {
 			require.False(t, bounds.notAhead.After(correct), "readings %v", readings)
 			require.False(t, bounds.notBehind.Before(correct), "readings %v", readings)
 			if len(readings) > 2 {
-				require.Equal(t, clockBounds{correct, correct}, bounds)
+				require.Equal(t, clockBounds{correct, correct, correct}, bounds)
 			}
 		}
 	}
@@ -26,5 +26,6 @@ func TestMinorityOfWrongClocksCannotAdvanceExpiryWhileOthersAreSilent(t *testing
 	for _, offset := range []time.Duration{-400 * day, 400 * day} {
 		bounds := computeClockBounds([]time.Time{correct.Add(offset), correct.Add(offset), correct}, 5)
 		require.False(t, bounds.notAhead.After(correct))
+		require.False(t, bounds.upperLimit.Before(correct))
 	}
 }

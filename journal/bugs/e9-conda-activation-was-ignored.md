@@ -4,7 +4,8 @@
 
 **Symptom.** A tool that finds its data or its Java through such a variable behaved differently in a task, without an error.
 
-**Fix.** `image add` runs `etc/conda/activate.d/*.sh` in bash, with an empty environment but the base's, and stores what they export. It also reads `etc/conda/env_vars.d` and `conda-meta/state`.
+**Fix.** `image add` runs `etc/conda/activate.d/*.sh` in bash, and stores what they export. They see markers in place of the base's values: a model tester of the first fix showed that a shared base's `BASH_ENV` ran on the client.
+It also reads `etc/conda/env_vars.d` and `conda-meta/state`.
 
 | Rejected | Why |
 | --- | --- |

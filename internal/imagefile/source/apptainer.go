@@ -21,7 +21,7 @@ var apptainerOwnScripts = []string{"01-base.sh", "94-appsbase.sh", "95-apps.sh",
 
 // addApptainerEnvironment evaluates the scripts of apptainerDirectory, and refuses one that does more than assign variables.
 func (b *Builder) addApptainerEnvironment() error {
-	variables := append([]string{"PATH=" + imagefile.DefaultPathMarker}, b.config.Environment...)
+	variables := append([]string{"PATH=" + imagefile.DefaultPathMarker, "HOME=" + taskHomeDirectory, "PWD=" + taskHomeDirectory}, b.config.Environment...)
 	exported := b.config.Environment
 	for _, name := range b.files.ListNames(apptainerDirectory) {
 		if !strings.HasSuffix(name, ".sh") || slices.Contains(apptainerOwnScripts, name) {
@@ -36,7 +36,7 @@ func (b *Builder) addApptainerEnvironment() error {
 			isPlain := len(assignments) > 0
 			for _, assignment := range assignments {
 				environment := expand.ListEnviron(variables...)
-				if isPlain = isPlain && assignment.Name != nil && assignment.Array == nil && assignment.Index == nil && !assignment.Append; !isPlain {
+				if isPlain = isPlain && isPlainAssignment(assignment); !isPlain {
 					break
 				}
 				name, value := assignment.Name.Value, environment.Get(assignment.Name.Value).String()
@@ -46,10 +46,11 @@ func (b *Builder) addApptainerEnvironment() error {
 				isPlain, variables = err == nil, append(variables, name+"="+value)
 				if isExport || name == "PATH" || expand.ListEnviron(exported...).Get(name).IsSet() {
 					exported = append(exported, name+"="+value)
+					isPlain = isPlain && (name == "PATH" || !strings.Contains(value, imagefile.DefaultPathMarker))
 				}
 			}
 			if !isPlain {
-				return fmt.Errorf("line %d of %s does more than assign variables, so the image's Apptainer environment is unknown; write it as lines of export NAME=VALUE",
+				return fmt.Errorf("line %d of %s does more than assign variables, so the image's Apptainer environment is unknown; write it as lines of export NAME=\"VALUE\"",
 					statement.Pos().Line(), script.Name)
 			}
 		}
@@ -65,6 +66,19 @@ func (b *Builder) parseScript(name string) (*syntax.File, error) {
 	}
 	defer file.Close()
 	return syntax.NewParser().Parse(io.LimitReader(file, maxDocumentBytes), name)
+}
+
+// isPlainAssignment excludes an unquoted backslash or tilde, which expand.Literal does not treat as a shell does.
+func isPlainAssignment(assignment *syntax.Assign) bool {
+	isPlain := assignment.Name != nil && assignment.Array == nil && assignment.Index == nil && !assignment.Append
+	syntax.Walk(assignment, func(node syntax.Node) bool {
+		if literal, isLiteral := node.(*syntax.Lit); isLiteral && strings.ContainsAny(literal.Value, `\~`) {
+			isPlain = false
+		}
+		_, isQuoted := node.(*syntax.DblQuoted)
+		return !isQuoted
+	})
+	return isPlain
 }
 
 // listAssignments returns nothing unless statement is an export or consists of assignments.

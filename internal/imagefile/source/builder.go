@@ -117,7 +117,6 @@ func ListPrefixPaths(directory string) ([]string, error) {
 func (b *Builder) AddPrefix(ctx context.Context, paths []string) error {
 	prefix := paths[0]
 	if _, err := os.Stat(prefix + "/conda-meta"); err == nil {
-		b.setEnvironment(append(b.config.Environment, "CONDA_PREFIX="+prefix))
 		// The scripts may change files of the prefix, so they precede the walk.
 		if err := b.activateConda(ctx, prefix); err != nil {
 			return fmt.Errorf("activate %s (--no-activation leaves that out): %w", prefix, err)

@@ -24,14 +24,24 @@ const taskHomeDirectory = "/work"
 
 // activateConda adds the variables that `conda activate` would set for prefix.
 func (b *Builder) activateConda(ctx context.Context, prefix string) error {
+	own := []string{"CONDA_PREFIX=" + prefix}
 	if b.SkipsActivation {
+		b.setEnvironment(append(b.config.Environment, own...))
 		return nil
 	}
-	assignments, err := readCondaVariables(prefix)
+	variables, err := readCondaVariables(prefix)
 	if err != nil {
 		return err
 	}
-	b.setEnvironment(append(b.config.Environment, assignments...))
+	// The base is another user's text, and a value such as that of BASH_ENV would run here. The scripts get markers instead.
+	var markers, replacements []string
+	for _, assignment := range b.config.Environment {
+		name, value, _ := strings.Cut(assignment, "=")
+		marker := "/dev/null/" + name + "/base"
+		markers, replacements = append(markers, name+"="+marker), append(replacements, marker, value)
+	}
+	own = append(own, variables...)
+	b.setEnvironment(append(b.config.Environment, own...))
 	scripts := listLocalFiles(prefix, "etc/conda/activate.d/*.sh")
 	if len(scripts) == 0 {
 		return nil
@@ -42,7 +52,7 @@ func (b *Builder) activateConda(ctx context.Context, prefix string) error {
 	}
 	defer os.RemoveAll(home)
 	command := exec.CommandContext(ctx, "bash", append([]string{"-c", activationScript, "bash"}, scripts...)...)
-	command.Dir, command.Env = home, append(slices.Clone(b.config.Environment), "HOME="+home, "PATH="+prefix+"/bin:"+systemPath)
+	command.Dir, command.Env = home, slices.Concat(markers, own, []string{"HOME=" + home, "PATH=" + prefix + "/bin:" + systemPath})
 	var stderr bytes.Buffer
 	command.Stderr = &stderr
 	output, err := command.Output()
@@ -50,7 +60,7 @@ func (b *Builder) activateConda(ctx context.Context, prefix string) error {
 		return errors.Join(fmt.Errorf("a script of etc/conda/activate.d has ended the shell: %.1000q", &stderr), err)
 	}
 	basePath := (&imagefile.Config{Environment: b.config.Environment}).GetSearchPath(imagefile.DefaultPathMarker)
-	assignments = b.config.Environment
+	assignments, replacer := b.config.Environment, strings.NewReplacer(append(replacements, home, taskHomeDirectory)...)
 	for assignment := range strings.SplitSeq(strings.TrimSuffix(string(output), "\x00"), "\x00") {
 		name, _, _ := strings.Cut(assignment, "=")
 		if slices.Contains(command.Env, assignment) || slices.Contains([]string{"_", "SHLVL", "PWD", "OLDPWD"}, name) {
@@ -59,7 +69,7 @@ func (b *Builder) activateConda(ctx context.Context, prefix string) error {
 		if name == "PATH" {
 			assignment = strings.Replace(assignment, prefix+"/bin:"+systemPath, basePath, 1)
 		}
-		assignments = append(assignments, strings.ReplaceAll(assignment, home, taskHomeDirectory))
+		assignments = append(assignments, replacer.Replace(assignment))
 	}
 	b.setEnvironment(assignments)
 	return nil

@@ -95,11 +95,25 @@ func TestImageHasTheEnvironmentOfApptainer(t *testing.T) {
 			".singularity.d/env/99-base.sh=if true; then PS1=x; fi",
 		)))
 	}
-	image, err := importScript("ROOT=/opt/tool EMPTY=\nPATH=$ROOT/bin:$PATH\nDATA=$ROOT/data\nexport DATA EMPTY")
+	image, err := importScript("ROOT=/opt/tool EMPTY=\nPATH=$ROOT/bin:$PATH\nDATA=$ROOT/data\nexport DATA EMPTY LIBS=\"$HOME/\\$R\"")
 	require.NoError(t, err)
-	require.Equal(t, []string{"DATA=/opt/tool/data", "EMPTY=", "LANG=C.UTF-8", "PATH=/opt/tool/bin:$PATH"}, image.config.Environment)
-	for _, script := range []string{". /opt/conda/etc/profile.d/conda.sh", "export A=$(hostname)", "if true; then export A=1; fi", "export -n LANG"} {
+	require.Equal(t, []string{"DATA=/opt/tool/data", "EMPTY=", "LANG=C.UTF-8", "LIBS=/work/$R", "PATH=/opt/tool/bin:$PATH"}, image.config.Environment)
+	for _, script := range []string{". /opt/conda/etc/profile.d/conda.sh", "export A=$(hostname)", "if true; then export A=1; fi", "export -n LANG", `export A=a\ b`, "export A=/a:~/b", "export A=$PATH"} {
 		_, err := importScript("\n" + script)
 		require.ErrorContains(t, err, "line 2 of /.singularity.d/env/90-environment.sh", script)
 	}
+}
+
+func TestEnvironmentOfTheBaseRunsNothingDuringTheActivation(t *testing.T) {
+	prefix := t.TempDir()
+	imagetest.WriteFile(t, prefix+"/conda-meta/history", "")
+	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/a.sh", "bash -c true; export LIBS=$CONDA_PREFIX/lib:$LIBS")
+	startup := "BASH_ENV=$(touch " + prefix + "/ran)"
+	image, err := buildImage(t, func(builder *Builder) error {
+		builder.setEnvironment([]string{startup, "LIBS=/opt/lib"})
+		return builder.AddPrefix(t.Context(), []string{prefix})
+	})
+	require.NoError(t, err)
+	require.NoFileExists(t, prefix+"/ran")
+	require.Equal(t, []string{startup, "CONDA_PREFIX=" + prefix, "LIBS=" + prefix + "/lib:/opt/lib"}, image.config.Environment)
 }

@@ -1,7 +1,7 @@
 package sandbox
 
-// A guard is a script in place of a program of an image that would give a wrong answer. It aborts, because a crash fails
-// the task even inside a script that ignores exit statuses.
+// A guard is a script in place of a program of an image that would give a wrong answer. It ends with SIGSYS, which fails
+// the task even if the command tests or ignores its status.
 
 import (
 	"io/fs"
@@ -24,11 +24,11 @@ const (
 	mawkGuard = `#!/bin/sh
 [ "$ALLOW_MAWK" = 1 ] && exec ` + overridePath + `/mawk "$@"
 echo "awk: the image's awk is a mawk that prints 3000000001 as 3e+09; install gawk, or give --env ALLOW_MAWK=1 if all integers stay below 2^31" >&2
-kill -ABRT $$
+kill -SYS $$
 `
 	brokenLinkGuard = `#!/bin/sh
 echo "$0 is a link to a file that tasks do not see on this node; replace it with a copy, and add the image again" >&2
-kill -ABRT $$
+kill -SYS $$
 `
 )
 
@@ -55,6 +55,7 @@ func (b *rootBuilder) guardPrograms(root *sandboxpb.Root) {
 		if resolved := b.resolvePath(directory); !slices.Contains(checked, resolved) {
 			checked = append(checked, resolved)
 			b.guardMawk(filepath.Join(resolved, "awk"))
+			b.guardMawk(filepath.Join(resolved, "nawk"))
 		}
 	}
 }
@@ -73,9 +74,9 @@ func (b *rootBuilder) guardMawk(name string) {
 		return
 	}
 	// The directory of Debian's alternatives needs far fewer mounts than /usr/bin.
-	const alternative = "/etc/alternatives/awk"
-	if target, _ := os.Readlink(b.prefix + name); target == alternative {
-		name = filepath.Join(b.resolvePath(filepath.Dir(alternative)), "awk")
+	const alternatives = "/etc/alternatives/"
+	if target, _ := os.Readlink(b.prefix + name); target == alternatives+filepath.Base(name) {
+		name = filepath.Join(b.resolvePath(alternatives), filepath.Base(name))
 	}
 	b.addBind(b.prefix+program, overridePath+"/mawk", readOnlyAttributes)
 	b.addGuard(name, "mawk-guard", mawkGuard)

@@ -26,10 +26,10 @@ func TestInexactMawkOfAnImageFailsOnlyTheTasksThatStartAwk(t *testing.T) {
 		"cp usr/bin/mawk usr/bin/awk",
 	} {
 		for version, isExact := range map[string]bool{"20200120": false, "20240123": true} {
-			script := fmt.Sprintf(`printf '#!/bin/sh\necho ran; exit\n\0%%s\0%s' %s >usr/bin/mawk; chmod +x usr/bin/mawk; %s`, mawkCopyright, version, installation)
+			script := fmt.Sprintf(`printf '#!/bin/sh\necho ran; exit\n\0%%s\0%s' %s >usr/bin/mawk; chmod +x usr/bin/mawk; ln -s mawk usr/bin/nawk; %s`, mawkCopyright, version, installation)
 			s := f.newSandbox(Spec{Root: Root{Directory: f.createImage("bash sh", script)}})
 			s.requireOutput("mawk; ALLOW_MAWK=1 awk", "ran\nran\n")
-			for _, command := range []string{"awk", "/usr/bin/awk", "sh -c 'awk; true'"} {
+			for _, command := range []string{"awk", "/usr/bin/awk", "sh -c 'awk; true'", "nawk", "if awk; then :; fi", "awk || true", "set +e; awk; true"} {
 				if isExact {
 					s.requireOutput(command, "ran\n")
 				} else {
@@ -49,7 +49,7 @@ func TestBrokenLinkOfAPrefixDoesNotSelectTheProgramOfTheHost(t *testing.T) {
 		root := Root{Directory: f.createImage("", script), IsOnHost: true, Prefixes: []string{prefix}, Environment: []string{"PATH=$PATH:/opt/scripts"}}
 		s := f.newSandbox(Spec{Root: root})
 		s.requireOutput("cores | wc -l; echo ${PATH##*/sbin}", "1\n:/opt/scripts\n")
-		for _, command := range []string{"echo a | sort", "sh -c 'echo a | tac; true'"} {
+		for _, command := range []string{"echo a | sort", "sh -c 'echo a | tac; true'", "echo a | sort || true"} {
 			s.requireGuardFailure(command, "is a link to a file that tasks do not see")
 		}
 		s.Close()

@@ -205,10 +205,10 @@ func (b *rootBuilder) addSystem() {
 	}
 }
 
-// missingAwkScript aborts, because a crash fails the task even inside a script that ignores exit statuses.
+// missingAwkScript is a guard, as in program_guards.go.
 const missingAwkScript = `#!/bin/sh
 echo "awk: a task on the host needs gawk, which this node lacks; ask an administrator to install it, or use --image" >&2
-kill -ABRT $$
+kill -SYS $$
 `
 
 func (b *rootBuilder) addDevices() {

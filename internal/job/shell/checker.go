@@ -28,6 +28,9 @@ const (
 // crashSignals include those of the resource limits, which a task may inherit from its node.
 var crashSignals = []unix.Signal{unix.SIGSEGV, unix.SIGBUS, unix.SIGABRT, unix.SIGILL, unix.SIGFPE, unix.SIGXFSZ, unix.SIGXCPU}
 
+// refusalSignal ends a program that the sandbox does not run. No test excuses it, because the command would take another branch than elsewhere.
+const refusalSignal = unix.SIGSYS
+
 // Checker decides whether one run of a command has succeeded. It implements trace.Observer.
 // The caller must add all records that have been written before it passes on an event.
 type Checker struct {
@@ -135,9 +138,13 @@ func (c *Checker) AddExit(pid int, status unix.WaitStatus) {
 	process.decompressor.close()
 	process.decompressor = nil
 	process.setStatus(taskenv.GetStatus(status))
-	if status.Signaled() && slices.Contains(crashSignals, status.Signal()) {
+	if isRefused := status.Signal() == refusalSignal; isRefused || slices.Contains(crashSignals, status.Signal()) {
 		failure := &StageFailure{Program: cmp.Or(process.name, "bash"), StageCount: 1, Status: process.status, HasCrashed: true}
-		c.addFinding(finding{kind: crashFinding, process: process, failure: failure})
+		if isRefused {
+			c.failure = cmp.Or(c.failure, failure)
+		} else {
+			c.addFinding(finding{kind: crashFinding, process: process, failure: failure})
+		}
 	}
 	if c.jobs[pid] == process {
 		c.checkJob(pid, process)
