@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -83,7 +84,7 @@ func buildCancelDeletion(id, generation uint64) *clusterpb.Command {
 }
 
 func buildRegistration(name, site string, role clusterpb.Role) *clusterpb.Command {
-	node := &clusterpb.Node{Name: name, Site: site, Address: "127.0.0.1:1", Roles: []clusterpb.Role{role}}
+	node := &clusterpb.Node{Name: name, Site: site, Address: "127.0.0.1:1", Roles: []clusterpb.Role{role}, NewestVersion: format.Current}
 	return &clusterpb.Command{Operation: &clusterpb.Command_RegisterNode{RegisterNode: node}}
 }
 

@@ -70,6 +70,8 @@ type Config struct {
 	IsOnHost bool `json:"is_on_host,omitempty"`
 	// BashPath is the absolute path of the image's bash, or empty if it has none or IsOnHost is set.
 	BashPath string `json:"bash_path,omitempty"`
+	// ExtendsPath means that PATH has DefaultPathMarker. Version 4 would take that literally, and refuses this field.
+	ExtendsPath bool `json:"extends_path,omitempty"`
 	// EntryCount excludes the root. ContentBytes is the sum of the regular files' sizes.
 	EntryCount   int64 `json:"entry_count"`
 	ContentBytes int64 `json:"content_bytes"`

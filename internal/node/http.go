@@ -28,6 +28,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // The unauthenticated endpoints of a gateway and of every metrics listener.
@@ -81,6 +82,10 @@ func (n *Node) startGateway() error {
 		if n.isStopping.Load() {
 			// Closing an idle connection instead would race with the client's next request.
 			response.Header().Set("Connection", "close")
+		}
+		if now := wallclock.Now(); time.Since(now).Abs() > time.Second {
+			// SDKs sign by this header, for which net/http would use the local clock.
+			response.Header().Set("Date", now.UTC().Format(http.TimeFormat))
 		}
 		if n.shedsClients() {
 			response.Header().Set(publicapi.SlowGatewayHeader, "true")

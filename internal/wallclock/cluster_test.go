@@ -2,6 +2,7 @@ package wallclock_test
 
 import (
 	"context"
+	"net/http"
 	"testing"
 	"time"
 
@@ -19,9 +20,10 @@ import (
 // This test has a process of its own, because it changes the time of all nodes in it.
 func TestGatewayWithASlowClockDatesVersionsByTheReplicas(t *testing.T) {
 	const offset = time.Hour
-	gateway := nodetest.New(t, nodetest.Options{ShardCount: 1, Configure: func(config *node.Config) {
+	running := nodetest.New(t, nodetest.Options{ShardCount: 1, Configure: func(config *node.Config) {
 		config.Maintenance.GetTime = func() time.Time { return time.Now().Add(offset) }
-	}}).GetGateway(clustertest.East)
+	}})
+	gateway := running.GetGateway(clustertest.East)
 	ctx, cancel := context.WithCancel(t.Context())
 	done := make(chan struct{})
 	defer func() { cancel(); <-done }()
@@ -38,4 +40,10 @@ func TestGatewayWithASlowClockDatesVersionsByTheReplicas(t *testing.T) {
 		require.NoError(t, err)
 		require.WithinDuration(t, time.Now().Add(offset), time.UnixMilli(version.ModifiedUnixMs), time.Minute)
 	}, clustertest.Timeout, 50*time.Millisecond)
+	response, err := http.Get(running.EastURL + node.HealthPath)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	date, err := http.ParseTime(response.Header.Get("Date"))
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(offset), date, time.Minute)
 }

@@ -14,6 +14,7 @@ It also reads `etc/conda/env_vars.d` and `conda-meta/state`.
 
 **Cost.** The scripts run with the rights of whoever adds the image, and the digest of an environment with such scripts changes. `--no-activation` gives the earlier image.
 
-**What stays.** Files have one fixed time, as the manual says. A directory that a script puts first in `PATH` follows the prefix's `bin`.
+**What stays.** Files have one fixed time, as the manual says. A directory that a script puts first in `PATH` follows the prefix's `bin`, so the import is refused if both have a program of one name.
+An image that extends the nodes' `PATH` has a field that version 4 refuses; the tester had shown that such a node ran another program.
 
 **Test.** `TestImageHasTheVariablesOfCondaActivation`.

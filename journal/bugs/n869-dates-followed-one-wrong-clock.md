@@ -21,6 +21,7 @@
 **Fix.** Package `wallclock` gives that time for all dates of objects, jobs and commands, and for the check of signatures. `job-retention` asks the replicas before each pass. A completion expires only if the leader's clock agrees with the proposer's.
 
 **What failed.** The first upper bound was the median of the answers. A model tester of this fix showed that two slow replicas then moved a right clock back once the other site was lost. Both bounds now need a majority of all replicas.
+The `Date` header also kept the local clock, which an SDK adopted for its signatures.
 
 **Cost.** Five small calls every 2 s from each gateway, scheduler and metadata node.
 

@@ -102,6 +102,7 @@ func testReleaseClusterOpensWhole(t *testing.T, r release) {
 				c.requireRerunOutputs(retryID, c.failedJob)
 			} else {
 				c.requireJobOutputs(retryID)
+				require.Equal(t, c.resultsBeforeUpgrade[c.failedJob], c.readOutputs(c.failedJob))
 			}
 
 			_, err = c.East.CollectGarbage(ctx)

@@ -48,7 +48,7 @@ func NewAuthenticator(objects *object.Service, issuer *pki.KeyIssuer) *Authentic
 }
 
 func findIssuedAccount(current *cluster.Map, issuer *pki.KeyIssuer, id string, expiry time.Time) (*clusterpb.User, string, error) {
-	if time.Now().After(expiry) {
+	if wallclock.Now().After(expiry) {
 		return nil, "", Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %.256q expired at %s", id,
 			expiry.UTC().Format(time.RFC3339))
 	}

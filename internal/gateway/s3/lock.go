@@ -18,6 +18,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -74,7 +75,7 @@ func parseRetention(modeName, dateText, errorCode string) (*metadatapb.Lock, err
 	if err != nil {
 		return nil, newBadRequest(errorCode, "the retention date is %.80q; expected the form 2030-01-31T00:00:00Z", dateText)
 	}
-	if !date.After(time.Now()) {
+	if !date.After(wallclock.Now()) {
 		return nil, newBadRequest("InvalidArgument", "the retention date is %s; expected one in the future", dateText)
 	}
 	return &metadatapb.Lock{Mode: mode, RetainUntilUnixMs: date.Add(time.Millisecond - 1).UnixMilli()}, nil

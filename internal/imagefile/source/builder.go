@@ -135,6 +135,9 @@ func (b *Builder) Write(ctx context.Context, output io.Writer) (digest string, e
 	if !b.config.IsOnHost {
 		b.config.BashPath = b.files.FindProgram(systemPath+":"+b.config.GetSearchPath(""), "bash")
 	}
+	b.config.ExtendsPath = slices.ContainsFunc(b.config.Environment, func(assignment string) bool {
+		return strings.HasPrefix(assignment, "PATH=") && strings.Contains(assignment, imagefile.DefaultPathMarker)
+	})
 	return b.files.Write(ctx, output, tree.WriteOptions{Config: b.config})
 }
 

@@ -67,11 +67,31 @@ func (b *Builder) activateConda(ctx context.Context, prefix string) error {
 			continue
 		}
 		if name == "PATH" {
+			if err := checkLeadingDirectories(prefix, strings.TrimPrefix(assignment, "PATH=")); err != nil {
+				return err
+			}
 			assignment = strings.Replace(assignment, prefix+"/bin:"+systemPath, basePath, 1)
 		}
 		assignments = append(assignments, replacer.Replace(assignment))
 	}
 	b.setEnvironment(assignments)
+	return nil
+}
+
+// checkLeadingDirectories fails if searchPath selects another program than a task's PATH, which starts with the prefix's bin.
+func checkLeadingDirectories(prefix, searchPath string) error {
+	for directory := range strings.SplitSeq(searchPath, ":") {
+		if filepath.Clean(directory) == prefix+"/bin" {
+			break
+		}
+		for _, program := range listLocalFiles(directory, "*") {
+			other := filepath.Join(prefix, "bin", filepath.Base(program))
+			target, _ := resolveLocalPath(program)
+			if otherTarget, exists := resolveLocalPath(other); exists && otherTarget != target {
+				return fmt.Errorf("a script puts %s before %s in PATH, and a task would run the latter; remove one of them", program, other)
+			}
+		}
+	}
 	return nil
 }
 

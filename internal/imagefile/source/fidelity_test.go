@@ -78,7 +78,13 @@ func TestImageHasTheVariablesOfCondaActivation(t *testing.T) {
 		"CACHE=/work/cache", "CONDA_PREFIX=" + prefix, "DATA=" + prefix + "/fast", "MODE=fast", "PATH=$PATH:" + prefix + "/fast/scripts", "THREADS=4",
 	}, image.config.Environment)
 	require.Equal(t, prefix+"/bin:/bin:"+prefix+"/fast/scripts", image.config.GetSearchPath("/bin"))
+	require.True(t, image.config.ExtendsPath)
 
+	imagetest.WriteFile(t, prefix+"/bin/tool", "")
+	imagetest.WriteFile(t, prefix+"/first/tool", "")
+	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/c.sh", "PATH=$CONDA_PREFIX/first:$PATH")
+	_, _, err = importPrefixOnHost(t, prefix, false)
+	require.ErrorContains(t, err, "a task would run the latter")
 	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/c.sh", "exit 0")
 	_, _, err = importPrefixOnHost(t, prefix, false)
 	require.ErrorContains(t, err, "has ended the shell")
