@@ -31,7 +31,7 @@ func (c *copySet) composeBlob(ctx context.Context, sources []*blobpb.Blob) (*blo
 	}
 	holders := slices.SortedFunc(maps.Keys(heldBytes), func(a, b rpc.NodeID) int { return cmp.Compare(heldBytes[b], heldBytes[a]) })
 
-	ctx, cancel := withTransferTimeout(ctx, size)
+	ctx, cancel := withTransferTimeout(ctx, size, c.reachesStorageNodes)
 	defer cancel()
 	var composeErr error
 	label := c.getLabel()

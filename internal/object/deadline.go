@@ -55,13 +55,23 @@ func WithStepTimeout(ctx context.Context) (context.Context, context.CancelFunc) 
 	return context.WithTimeout(ctx, getStepTimeout(ctx))
 }
 
-// withTransferTimeout returns the context for creating the copies of a blob. Only a large one may take any time.
-func withTransferTimeout(ctx context.Context, size int64) (context.Context, context.CancelFunc) {
+// withTransferTimeout returns the context for creating the copies of a blob. A large one may take any time,
+// unless a data site is unreachable when a small one would end.
+func withTransferTimeout(ctx context.Context, size int64, areSitesReachable func() bool) (context.Context, context.CancelFunc) {
 	if size <= blob.MaxSmallSize {
 		return WithStepTimeout(ctx)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	check := time.AfterFunc(getStepTimeout(ctx), func() {
+		if !areSitesReachable() {
+			cancel()
+		}
+	})
 	ClearRequestDeadline(ctx)
-	return context.WithCancel(ctx)
+	return ctx, func() {
+		check.Stop()
+		cancel()
+	}
 }
 
 // WithTotalTimeout is context.WithTimeout for a timeout that counts from the start of ctx's request.
