@@ -149,11 +149,11 @@ func newAdminRestoreCommand() *cobra.Command {
 		"Continue after metadata was lost or rolled back, and delete nothing",
 		"continue although replicas that may be intact do not answer",
 		func(c *client.Client, ctx context.Context, directory string, request api.ChangeRequest) (*api.ChangePlan, error) {
-			if directory == "" {
+			if request.AcceptDataLoss = acceptDataLoss; directory == "" {
 				return c.RestoreMetadata(ctx, request)
 			}
 			// Only stopped groups change, so naming the backup is consent. Replacing a group that serves needs --yes.
-			request.Apply, request.AcceptDataLoss = request.Apply || !isDryRun && !acceptDataLoss, acceptDataLoss
+			request.Apply = request.Apply || !isDryRun && !acceptDataLoss
 			plan, err := c.RestoreBackup(ctx, directory, request)
 			isRestored = err == nil && plan.Applied
 			return plan, err
@@ -171,7 +171,7 @@ func newAdminRestoreCommand() *cobra.Command {
 	})
 	command.Flags().BoolVar(&isDryRun, "dry-run", false, "only print what would happen")
 	command.Flags().BoolVar(&acceptDataLoss, "accept-data-loss", false,
-		"with DIRECTORY and --yes, also return the groups that are intact to the backup")
+		"with DIRECTORY and --yes, also return the groups that are intact to the backup; without DIRECTORY, end an interrupted rollback although objects stay unreachable")
 	command.Args = cobra.MaximumNArgs(1)
 	command.PreRunE = func(command *cobra.Command, arguments []string) error {
 		switch {
@@ -179,8 +179,6 @@ func newAdminRestoreCommand() *cobra.Command {
 			return usageErrorf("--dry-run and --yes exclude each other")
 		case len(arguments) == 1 && arguments[0] == "":
 			return usageErrorf("DIRECTORY is empty, expected the path of a backup")
-		case acceptDataLoss && len(arguments) == 0:
-			return usageErrorf("--accept-data-loss needs a DIRECTORY")
 		}
 		return nil
 	}

@@ -161,3 +161,17 @@ func TestInterruptedRollbackConfirmsNoWriteUntilEveryNodeHasAnswered(t *testing.
 	f.restoreMetadata()
 	f.putObject("key", []byte("data"))
 }
+
+// The shard is as a rollback leaves it that was interrupted after the control group had returned to the backup.
+func TestInterruptedRollbackIsNotEndedWhileAShardHasObjectsOfAnUndoneBucket(t *testing.T) {
+	f, _ := newFixtureWithLostBucket(t)
+	fence := &metadatapb.RecoveryChange{Operation: &metadatapb.RecoveryChange_AddLockFence{AddLockFence: 1}}
+	require.NoError(t, f.objects.Metadata.ChangeRecovery(f.ctx, 0, fence))
+	_, err := f.client.RestoreMetadata(f.ctx, api.ChangeRequest{Apply: true, Force: true})
+	require.ErrorContains(t, err, "repeat the rollback")
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := f.client.RestoreMetadata(f.ctx, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+		assert.NoError(c, err)
+	})
+	f.putObject("key", []byte("data"))
+}

@@ -122,7 +122,7 @@ func (s *Service) removeLockFence(ctx context.Context, id uint64, shardIDs ...ui
 }
 
 // planFenceRemoval adds to r the fences that an interrupted rollback has left in the shards that serve.
-func (s *Service) planFenceRemoval(ctx context.Context, r *restoration) (silentHosts []string) {
+func (s *Service) planFenceRemoval(ctx context.Context, r *restoration, request *api.ChangeRequest) (silentHosts []string) {
 	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 	defer cancel()
 	for shardID := range r.GetShardCount() {
@@ -134,6 +134,7 @@ func (s *Service) planFenceRemoval(ctx context.Context, r *restoration) (silentH
 			r.lockFences[shardID] = state.LockFences
 			topology.AppendFormatted(&r.plan.Actions, "end the interrupted rollback of %s; no rollback may be running",
 				topology.FormatGroup(group))
+			s.describeUndoneBuckets(ctx, r, request, shardID)
 		}
 	}
 	// A node that does not answer may have installed the backup, also if its replicas have since been rebuilt elsewhere.
@@ -143,6 +144,21 @@ func (s *Service) planFenceRemoval(ctx context.Context, r *restoration) (silentH
 		}
 	}
 	return silentHosts
+}
+
+// describeUndoneBuckets adds a risk to the plan if the shard has objects of a bucket that the map lacks. A rollback replaces
+// the control group first, and salvage finds the copies of a later bucket only after the shard has lost their records too.
+func (s *Service) describeUndoneBuckets(ctx context.Context, r *restoration, request *api.ChangeRequest, shardID uint32) {
+	name := topology.FormatGroup(cluster.GetShardGroup(shardID))
+	buckets, err := s.objects.Metadata.ListBucketStates(ctx, shardID)
+	if err != nil {
+		topology.AppendFormatted(&r.plan.Problems, "the buckets of %s could not be listed: %v", name, err)
+	} else if slices.ContainsFunc(buckets, func(bucket *metadatapb.BucketState) bool {
+		return bucket.ObjectCount+bucket.NoncurrentCount > 0 && r.GetBucketByID(bucket.Id) == nil
+	}) {
+		topology.AddDataLossRisk(r.plan, request, "%s has objects of a bucket that the restored cluster map lacks, and they would stay "+
+			"unreachable; repeat the rollback, which salvages them", name)
+	}
 }
 
 // computeSharedIndex returns an index up to which the backup has all of replica's locks. Indexes of two epochs are

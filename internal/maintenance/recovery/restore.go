@@ -191,7 +191,7 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 				"backup are listed again, and lifecycle rules are disabled; start a gateway that has kept its data directory")
 	}
 	if backup == nil {
-		silentHosts = append(silentHosts, s.planFenceRemoval(ctx, r)...)
+		silentHosts = append(silentHosts, s.planFenceRemoval(ctx, r, request)...)
 	} else if isRollback {
 		if err := s.checkLocks(ctx, v, backup); err != nil {
 			topology.AppendFormatted(&plan.Problems, "%v", err)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -63,11 +64,21 @@ func computeLimit(member *cluster.Member, backup *metadatapb.Backup) int64 {
 	if !backup.IsLimitDefault || backup.HasExceededLimit {
 		return backup.LimitBytes
 	}
+	isUnreported := hasUnreportedSpace(member) // It precedes the sum, because a first heartbeat may arrive between the two.
 	freeBytes, isKnown := computeFreeBytes(member)
-	if !isKnown {
-		freeBytes = backup.LimitBytes
+	if !isKnown || isUnreported {
+		freeBytes = max(freeBytes, backup.LimitBytes)
 	}
 	return max(backup.LimitBytes, backup.RetainedBytes+freeBytes-backup.LimitBytes)
+}
+
+// hasUnreportedSpace reports whether computeFreeBytes may have omitted a node, and so proves no shortage.
+func hasUnreportedSpace(member *cluster.Member) bool {
+	clusterMap := member.GetMap()
+	return clusterMap.GetVersion() == 0 || slices.ContainsFunc(clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE), func(node *clusterpb.Node) bool {
+		id := rpc.NodeID(node.Id)
+		return clusterMap.AcceptsCopies(id) && member.GetNodeStatus(id).GetCapacityBytes() == 0
+	})
 }
 
 // computeFreeBytes returns the space of the fullest data site. It counts each object once, like Backup.RetainedBytes.

@@ -39,8 +39,8 @@ func AppendFormatted(lines *[]string, format string, values ...any) {
 	*lines = append(*lines, fmt.Sprintf(format, values...))
 }
 
-// addDataLossRisk adds a way in which the change can lose a confirmed write. That is a problem unless request accepts it.
-func addDataLossRisk(plan *api.ChangePlan, request *api.ChangeRequest, format string, values ...any) {
+// AddDataLossRisk adds a way in which the change can lose a confirmed write. That is a problem unless request accepts it.
+func AddDataLossRisk(plan *api.ChangePlan, request *api.ChangeRequest, format string, values ...any) {
 	if request.AcceptDataLoss {
 		AppendFormatted(&plan.Warnings, format, values...)
 	} else {

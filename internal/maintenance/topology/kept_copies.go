@@ -23,11 +23,11 @@ func (a *Administrator) describeKeptCopiesOfNode(ctx context.Context, d *departu
 	switch isLive := a.member.IsStoreLive(d.id); {
 	case !d.node.HasRole(clusterpb.Role_ROLE_STORAGE):
 	case !isLive && d.IsSalvagePending():
-		addDataLossRisk(d.plan, request, "node %q is down, and may have the only copies of writes that a recovery has undone; start it, %s", d.node.Name, salvageAdvice)
+		AddDataLossRisk(d.plan, request, "node %q is down, and may have the only copies of writes that a recovery has undone; start it, %s", d.node.Name, salvageAdvice)
 	case isLive && d.plan.CopyCount == 0 && (d.IsSalvagePending() || slices.Contains(d.GetDataSites(), d.node.Site)):
 		hasKept, err := maintenance.HasKeptCopies(ctx, a.objects, d.id)
 		if hasKept {
-			addDataLossRisk(d.plan, request, "node %q keeps copies that no record references, which may be writes that the metadata has lost; %s", d.node.Name, salvageAdvice)
+			AddDataLossRisk(d.plan, request, "node %q keeps copies that no record references, which may be writes that the metadata has lost; %s", d.node.Name, salvageAdvice)
 		}
 		return err
 	}
@@ -38,7 +38,7 @@ func (a *Administrator) describeKeptCopiesOfNode(ctx context.Context, d *departu
 // so a pending salvage counts only if site has confirmed writes alone. Otherwise the other site has those copies too.
 func (a *Administrator) describeKeptCopies(ctx context.Context, plan *api.ChangePlan, request *api.ChangeRequest, v View, site string) {
 	if v.IsSalvagePending() && v.GetLastJoiningSite() != "" && v.GetLastJoiningSite() != site {
-		addDataLossRisk(plan, request, "site %q has confirmed writes alone, and may have the only copies of those that a recovery has undone; %s", site, salvageAdvice)
+		AddDataLossRisk(plan, request, "site %q has confirmed writes alone, and may have the only copies of those that a recovery has undone; %s", site, salvageAdvice)
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, keptCopiesTimeout)
@@ -58,6 +58,6 @@ func (a *Administrator) describeKeptCopies(ctx context.Context, plan *api.Change
 	}
 	checks.Wait()
 	if isFound.Load() {
-		addDataLossRisk(plan, request, "site %q keeps copies that no record references, which may be the only ones of writes that the metadata has lost; %s", site, salvageAdvice)
+		AddDataLossRisk(plan, request, "site %q keeps copies that no record references, which may be the only ones of writes that the metadata has lost; %s", site, salvageAdvice)
 	}
 }

@@ -213,10 +213,10 @@ func (a *Administrator) planNodeRemoval(ctx context.Context, name string, reques
 		AppendFormatted(&plan.Problems, "node %q is down and holds %d referenced copies and %d replicas; wait until they are rebuilt, or force the removal", name, plan.CopyCount, replicaCount)
 	default:
 		if count := d.references.SoleCopyCount; count > 0 {
-			addDataLossRisk(plan, request, "%d of the node's copies have no other intact copy on a live node, and are lost with it; start the node if its disk is intact", count)
+			AddDataLossRisk(plan, request, "%d of the node's copies have no other intact copy on a live node, and are lost with it; start the node if its disk is intact", count)
 		}
 		if count := d.references.UnreadCopyCount; count > 0 {
-			addDataLossRisk(plan, request, "the other copies of %d of the node's copies are present, but too large to verify now; drain the node, which rebuilds them at once, and remove it when it holds none", count)
+			AddDataLossRisk(plan, request, "the other copies of %d of the node's copies are present, but too large to verify now; drain the node, which rebuilds them at once, and remove it when it holds none", count)
 		}
 		d.describeMoves()
 	}

@@ -91,11 +91,11 @@ func (v View) describePromotions(plan *api.ChangePlan, request *api.ChangeReques
 		}
 	}
 	if slices.Sort(missing); len(missing) > 0 {
-		addDataLossRisk(plan, request, "the replicas on %s do not answer or are empty, and a confirmed write that no other surviving replica has received is lost; start them if their disks are intact",
+		AddDataLossRisk(plan, request, "the replicas on %s do not answer or are empty, and a confirmed write that no other surviving replica has received is lost; start them if their disks are intact",
 			strings.Join(slices.Compact(missing), ", "))
 	}
 	if slices.Sort(restarted); len(restarted) > 0 {
-		addDataLossRisk(plan, request, "the replicas on %s have restarted and cannot verify their logs, so a confirmed write can be lost if their disks were rolled back or damaged; restore the quorum",
+		AddDataLossRisk(plan, request, "the replicas on %s have restarted and cannot verify their logs, so a confirmed write can be lost if their disks were rolled back or damaged; restore the quorum",
 			strings.Join(slices.Compact(restarted), ", "))
 	}
 }
@@ -128,7 +128,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	case v.GetJoiningSite() == survivingSite && !request.Force:
 		AppendFormatted(&plan.Problems, "site %q is still being restored, and some objects exist in %q only; wait, or force the removal if %q is lost", survivingSite, site, site)
 	case v.GetJoiningSite() == survivingSite:
-		addDataLossRisk(plan, request, "site %q is still being restored, and the objects that exist in %q only become unreadable; wait for that site", survivingSite, site)
+		AddDataLossRisk(plan, request, "site %q is still being restored, and the objects that exist in %q only become unreadable; wait for that site", survivingSite, site)
 	}
 	if !slices.ContainsFunc(v.ListNodes(clusterpb.Role_ROLE_METADATA), func(node *clusterpb.Node) bool {
 		return node.Site == survivingSite && v.isHealthy(rpc.NodeID(node.Id))
@@ -154,7 +154,7 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 	}
 	for _, finding := range a.describeIncompleteHolders(ctx, v, survivingSite, site) {
 		if v.isDataSite(site) {
-			addDataLossRisk(plan, request, "%s; start the node or wait for the repair", finding)
+			AddDataLossRisk(plan, request, "%s; start the node or wait for the repair", finding)
 		} else {
 			plan.Warnings = append(plan.Warnings, finding) // The survivor already confirms writes alone.
 		}
