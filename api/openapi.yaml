@@ -448,7 +448,7 @@ paths:
     post:
       summary: Collect garbage and compact now (administrators only)
       parameters:
-        - {name: delete_kept, in: query, schema: {type: boolean}, description: Also delete the copies that kept_count counts.}
+        - {name: delete_kept, in: query, schema: {type: boolean}, description: Also delete the copies that kept_count counts. Refused while a pending salvage has begun and has not been declared finished.}
       responses:
         "200":
           description: The collection has ended.

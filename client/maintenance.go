@@ -16,6 +16,7 @@ func (c *Client) CollectGarbage(ctx context.Context) (*api.CollectionReport, err
 }
 
 // DeleteKeptCopies is CollectGarbage, and also deletes for good the copies that CollectionReport.KeptCount counts.
+// It fails between the start of a pending salvage and FinishSalvage.
 func (c *Client) DeleteKeptCopies(ctx context.Context) (*api.CollectionReport, error) {
 	return callAPI[api.CollectionReport](ctx, c, request{method: http.MethodPost, path: "admin/gc", query: url.Values{"delete_kept": {"true"}}, holdTime: longHoldTime}, nil)
 }

@@ -71,8 +71,20 @@ func printFsckProblem(output io.Writer, problem *api.FsckProblem) error {
 func newAdminGCCommand() *cobra.Command {
 	command := &cobra.Command{Use: "gc", Short: "Collect garbage and compact now, and return when done", Args: cobra.NoArgs}
 	deleteKept := command.Flags().Bool("delete-kept", false, "also delete, for good, the copies without a record that were kept at a restore, a forced recovery or a restart of the whole cluster, the objects of buckets that the cluster map lacks, and the superseded metadata databases")
+	acceptDataLoss := command.Flags().Bool("accept-data-loss", false, "with --delete-kept, give up a salvage that has not finished")
 	asJSON := addJSONFlag(command)
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *acceptDataLoss && !*deleteKept {
+			return usageErrorf("--accept-data-loss needs --delete-kept")
+		}
+		return nil
+	}
 	command.RunE = runWithClient(func(in *invocation) error {
+		if *acceptDataLoss {
+			if err := in.client.FinishSalvage(in.ctx); err != nil {
+				return err
+			}
+		}
 		collect := in.client.CollectGarbage
 		if *deleteKept {
 			collect = in.client.DeleteKeptCopies

@@ -129,7 +129,11 @@ func amendBackup(batch *pebble.Batch, encoded []byte) error {
 	if err := machine.Load(batch); err != nil {
 		return err
 	}
-	return machine.amendMap(batch, encoded, format.GetActive())
+	amendment := &clusterpb.BackupAmendment{}
+	if err := amendment.UnmarshalVT(encoded); err != nil {
+		return err
+	}
+	return machine.amendMap(batch, encoded, max(format.GetActive(), amendment.ActiveVersion))
 }
 
 // EncodeAmendmentCommand returns the command that applies amendment to a control group which continues from an old replica.

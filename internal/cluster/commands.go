@@ -73,6 +73,8 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 		return resumeKeys(m, operation.ResumeKeys)
 	case *clusterpb.Command_SetSalvagePending:
 		return setSalvagePending(m, operation.SetSalvagePending), nil
+	case *clusterpb.Command_StartSalvage:
+		return startSalvage(m), nil
 	case *clusterpb.Command_SealSecrets:
 		return replaceClearSecrets(m, operation.SealSecrets), nil
 	case *clusterpb.Command_ChangeAccess:
@@ -94,7 +96,7 @@ func getDurability(command *clusterpb.Command) consensus.Durability {
 	}
 	switch command.Operation.(type) {
 	case nil, *clusterpb.Command_RegisterNode, *clusterpb.Command_SetReplicas, *clusterpb.Command_SetDataSites, *clusterpb.Command_ChangeTopology,
-		*clusterpb.Command_SetSalvagePending:
+		*clusterpb.Command_SetSalvagePending, *clusterpb.Command_StartSalvage:
 		return consensus.Majority
 	default:
 		return consensus.AllSites

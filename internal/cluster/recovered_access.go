@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -167,8 +168,28 @@ func setSalvagePending(m *Map, isPending bool) []*clusterpb.Row {
 		return nil
 	}
 	settings := proto.CloneOf(m.settings)
-	settings.IsSalvagePending = isPending
+	settings.IsSalvagePending, settings.IsSalvageStarted = isPending, false
 	return []*clusterpb.Row{newSettingsRow(settings)}
+}
+
+// IsSalvageStarted reports whether the pending salvage has begun, and so is running, has failed or was interrupted.
+func (m *Map) IsSalvageStarted() bool { return m.settings.GetIsSalvageStarted() }
+
+func startSalvage(m *Map) []*clusterpb.Row {
+	if !m.IsSalvagePending() || m.IsSalvageStarted() {
+		return nil
+	}
+	settings := proto.CloneOf(m.settings)
+	settings.IsSalvageStarted = true
+	return []*clusterpb.Row{newSettingsRow(settings)}
+}
+
+// StartSalvage needs a majority only. It does nothing unless a salvage is pending and format version 5 is active.
+func (m *Member) StartSalvage(ctx context.Context) error {
+	if format.GetActive() < format.Version5 {
+		return nil
+	}
+	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_StartSalvage{StartSalvage: true}})
 }
 
 // SetSalvagePending needs a majority only.

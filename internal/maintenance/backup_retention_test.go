@@ -101,3 +101,18 @@ func TestDeletionOfALostObjectLeavesOnlyItsBackupDamaged(t *testing.T) {
 	require.NoError(t, f.client.ReleaseBackup(f.ctx, backup.ID))
 	f.waitForHealth(api.HealthHealthy, "")
 }
+
+func TestBackupIsDamagedWhileAllHoldersOfARetainedBlobAreDown(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
+	f.runWithoutHedges(func() { f.putObject("key", generateBytes(1, 1000)) })
+	_, err := f.client.BackUpMetadata(f.ctx, t.TempDir())
+	require.NoError(t, err)
+	f.deleteAllObjects()
+	f.StopNode("east-storage-1")
+	f.StopNode("west-storage-1")
+	f.waitForHealth(api.HealthDegraded, "lists deleted objects that have no intact copy")
+	f.StartNode("west-storage-1")
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.Equal(c, api.BackupComplete, f.readRecoveryStatus(c).Backups[0].State)
+	})
+}

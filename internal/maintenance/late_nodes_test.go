@@ -37,7 +37,9 @@ func TestBackupStaysCompleteWhileStorageNodesStartLate(t *testing.T) {
 	}
 	f.waitUntil(func(c *assert.CollectT) { f.readRecoveryStatus(c) })
 	time.Sleep(4 * time.Second) // The limit is checked every second.
-	f.waitUntil(func(c *assert.CollectT) { assert.Equal(c, api.BackupComplete, f.readRecoveryStatus(c).Backups[0].State) })
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.Equal(c, api.BackupComplete, f.readRecoveryStatus(c).Backups[0].State)
+	})
 }
 
 func TestKnownBugDeadNodeKeepsABackupOnAFullSite(t *testing.T) {
@@ -53,5 +55,7 @@ func TestKnownBugDeadNodeKeepsABackupOnAFullSite(t *testing.T) {
 	testenv.ExpectBugIf(t, "N919", err != nil, "a write fails beside a backup's retained bytes: %v", err)
 
 	f.applyChange((*topology.Administrator).DrainNode, name, api.ChangeRequest{Force: true})
-	f.waitUntil(func(c *assert.CollectT) { assert.Equal(c, api.BackupOverLimit, f.readRecoveryStatus(c).Backups[0].State) })
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.Equal(c, api.BackupOverLimit, f.readRecoveryStatus(c).Backups[0].State)
+	})
 }

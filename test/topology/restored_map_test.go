@@ -240,3 +240,36 @@ func TestRestoreKeepsALaterStorageNodeThatIsDown(t *testing.T) {
 	f.runAdmin("restore", directory, "--accept-data-loss", "--yes", "--no-salvage")
 	harness.WaitUntil(t, requireNode)
 }
+
+// An emptied metadata node has no map, and so does not know the active format version.
+func TestRestoreOnEmptyDisksKeepsAPermanentRemoval(t *testing.T) {
+	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 2}), t.TempDir()
+	f.runAdmin("site", "remove", west, "--temporary", "--yes")
+	f.runAdmin("backup", directory)
+	f.runAdmin("site", "remove", west, "--yes")
+	f.destroyMetadata(false)
+	f.runAdmin("restore", directory, "--no-salvage")
+	f.waitForStatus(func(t *assert.CollectT, status *api.ClusterStatus) {
+		assertVoters(t, status, east, east, witness)
+		assert.False(t, status.RemovalIsTemporary)
+	})
+}
+
+func TestDeleteKeptIsRefusedAfterAnInterruptedSalvage(t *testing.T) {
+	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
+	f.runAdmin("backup", directory)
+	require.NoError(t, f.putNewObject(t.Context(), f.East, 1000))
+	f.runAdmin("restore", directory, "--accept-data-loss", "--yes", "--no-salvage")
+	f.waitForHealth()
+	_, err := f.East.SalvageCopies(t.Context(), api.SalvageRequest{Bucket: "lost-found", Node: "east-storage-1"})
+	require.NoError(t, err)
+	f.requireRefusal("a salvage has not finished", "gc", "--delete-kept")
+	countKeptCopies := func() int64 {
+		report, err := f.East.CollectGarbage(t.Context())
+		require.NoError(t, err)
+		return report.KeptCount
+	}
+	require.Positive(t, countKeptCopies())
+	f.runAdmin("gc", "--delete-kept", "--accept-data-loss")
+	require.Zero(t, countKeptCopies())
+}

@@ -115,8 +115,10 @@ type Settings struct {
 	IsInitialKeyRevoked bool `protobuf:"varint,31,opt,name=is_initial_key_revoked,json=isInitialKeyRevoked,proto3" json:"is_initial_key_revoked,omitempty"`
 	// The format version that the nodes write, unless their binaries need a later one. Absent after an upgrade to version 4.
 	ActiveVersion uint32 `protobuf:"varint,32,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Since format version 5: the pending salvage has begun.
+	IsSalvageStarted bool `protobuf:"varint,916,opt,name=is_salvage_started,json=isSalvageStarted,proto3" json:"is_salvage_started,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -259,6 +261,13 @@ func (x *Settings) GetActiveVersion() uint32 {
 		return x.ActiveVersion
 	}
 	return 0
+}
+
+func (x *Settings) GetIsSalvageStarted() bool {
+	if x != nil {
+		return x.IsSalvageStarted
+	}
+	return false
 }
 
 type Group struct {
@@ -1119,6 +1128,7 @@ type Command struct {
 	//	*Command_SetSetting
 	//	*Command_ResumeKeys
 	//	*Command_SetSalvagePending
+	//	*Command_StartSalvage
 	//	*Command_SetMaintenance
 	//	*Command_FinalizeUpgrade
 	Operation     isCommand_Operation `protobuf_oneof:"operation"`
@@ -1421,6 +1431,15 @@ func (x *Command) GetSetSalvagePending() bool {
 	return false
 }
 
+func (x *Command) GetStartSalvage() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*Command_StartSalvage); ok {
+			return x.StartSalvage
+		}
+	}
+	return false
+}
+
 func (x *Command) GetSetMaintenance() *MaintenanceChange {
 	if x != nil {
 		if x, ok := x.Operation.(*Command_SetMaintenance); ok {
@@ -1550,6 +1569,11 @@ type Command_SetSalvagePending struct {
 	SetSalvagePending bool `protobuf:"varint,81,opt,name=set_salvage_pending,json=setSalvagePending,proto3,oneof"`
 }
 
+type Command_StartSalvage struct {
+	// Since format version 5.
+	StartSalvage bool `protobuf:"varint,916,opt,name=start_salvage,json=startSalvage,proto3,oneof"`
+}
+
 type Command_SetMaintenance struct {
 	SetMaintenance *MaintenanceChange `protobuf:"bytes,62,opt,name=set_maintenance,json=setMaintenance,proto3,oneof"`
 }
@@ -1605,6 +1629,8 @@ func (*Command_SetSetting) isCommand_Operation() {}
 func (*Command_ResumeKeys) isCommand_Operation() {}
 
 func (*Command_SetSalvagePending) isCommand_Operation() {}
+
+func (*Command_StartSalvage) isCommand_Operation() {}
 
 func (*Command_SetMaintenance) isCommand_Operation() {}
 
@@ -2315,8 +2341,10 @@ type BackupAmendment struct {
 	// Since format version 4: every access key is suspended, except that of operator.
 	SuspendsKeys bool `protobuf:"varint,3,opt,name=suspends_keys,json=suspendsKeys,proto3" json:"suspends_keys,omitempty"`
 	// The administrator who runs the recovery. Absent if the request has a key that control.key has issued.
-	Operator      *CreateUser `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
-	NeedsSalvage  bool        `protobuf:"varint,5,opt,name=needs_salvage,json=needsSalvage,proto3" json:"needs_salvage,omitempty"`
+	Operator     *CreateUser `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	NeedsSalvage bool        `protobuf:"varint,5,opt,name=needs_salvage,json=needsSalvage,proto3" json:"needs_salvage,omitempty"`
+	// Since format version 5: the gateway's active version, which a host with an empty disk does not know yet.
+	ActiveVersion uint32 `protobuf:"varint,6,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,11 +2414,18 @@ func (x *BackupAmendment) GetNeedsSalvage() bool {
 	return false
 }
 
+func (x *BackupAmendment) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
+}
+
 var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xdc\x05\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\x8b\x06\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2411,7 +2446,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x14is_removal_temporary\x18\x0f \x01(\bR\x12isRemovalTemporary\x12,\n" +
 	"\x12is_salvage_pending\x18\x1e \x01(\bR\x10isSalvagePending\x123\n" +
 	"\x16is_initial_key_revoked\x18\x1f \x01(\bR\x13isInitialKeyRevoked\x12%\n" +
-	"\x0eactive_version\x18  \x01(\rR\ractiveVersion\"Z\n" +
+	"\x0eactive_version\x18  \x01(\rR\ractiveVersion\x12-\n" +
+	"\x12is_salvage_started\x18\x94\a \x01(\bR\x10isSalvageStarted\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
@@ -2472,7 +2508,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x0fexpired_unix_ms\x18\x05 \x01(\x03R\rexpiredUnixMs\"M\n" +
 	"\fFinalization\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
-	"\rignored_nodes\x18\x02 \x03(\aR\fignoredNodes\"\xf8\x0e\n" +
+	"\rignored_nodes\x18\x02 \x03(\aR\fignoredNodes\"\xa0\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
@@ -2508,7 +2544,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"setSetting\x12?\n" +
 	"\vresume_keys\x18P \x01(\v2\x1c.mobula.cluster.KeySelectionH\x00R\n" +
 	"resumeKeys\x120\n" +
-	"\x13set_salvage_pending\x18Q \x01(\bH\x00R\x11setSalvagePending\x12L\n" +
+	"\x13set_salvage_pending\x18Q \x01(\bH\x00R\x11setSalvagePending\x12&\n" +
+	"\rstart_salvage\x18\x94\a \x01(\bH\x00R\fstartSalvage\x12L\n" +
 	"\x0fset_maintenance\x18> \x01(\v2!.mobula.cluster.MaintenanceChangeH\x00R\x0esetMaintenance\x12I\n" +
 	"\x10finalize_upgrade\x18? \x01(\v2\x1c.mobula.cluster.FinalizationH\x00R\x0ffinalizeUpgradeB\v\n" +
 	"\toperation\"\xa1\x01\n" +
@@ -2561,13 +2598,14 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"urgentOnly\"v\n" +
 	"\rWatchResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x03map\x129\n" +
-	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"\xf3\x01\n" +
+	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"\x9a\x02\n" +
 	"\x0fBackupAmendment\x12.\n" +
 	"\x05known\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05known\x12.\n" +
 	"\x13keeps_later_buckets\x18\x02 \x01(\bR\x11keepsLaterBuckets\x12#\n" +
 	"\rsuspends_keys\x18\x03 \x01(\bR\fsuspendsKeys\x126\n" +
 	"\boperator\x18\x04 \x01(\v2\x1a.mobula.cluster.CreateUserR\boperator\x12#\n" +
-	"\rneeds_salvage\x18\x05 \x01(\bR\fneedsSalvage*\x8b\x01\n" +
+	"\rneeds_salvage\x18\x05 \x01(\bR\fneedsSalvage\x12%\n" +
+	"\x0eactive_version\x18\x06 \x01(\rR\ractiveVersion*\x8b\x01\n" +
 	"\bSlowness\x12\x11\n" +
 	"\rSLOWNESS_NONE\x10\x00\x12\x14\n" +
 	"\x10SLOWNESS_DELAYED\x10\x01\x12\x11\n" +
@@ -2733,6 +2771,7 @@ func file_internal_cluster_clusterpb_control_proto_init() {
 		(*Command_SetSetting)(nil),
 		(*Command_ResumeKeys)(nil),
 		(*Command_SetSalvagePending)(nil),
+		(*Command_StartSalvage)(nil),
 		(*Command_SetMaintenance)(nil),
 		(*Command_FinalizeUpgrade)(nil),
 	}

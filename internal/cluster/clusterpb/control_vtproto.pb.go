@@ -49,6 +49,18 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSalvageStarted {
+		i--
+		if m.IsSalvageStarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x39
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ActiveVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
 		i--
@@ -1700,6 +1712,25 @@ func (m *Command_SetObjectLock) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_StartSalvage) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_StartSalvage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.StartSalvage {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x39
+	i--
+	dAtA[i] = 0xa0
+	return len(dAtA) - i, nil
+}
 func (m *Outcome) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2369,6 +2400,11 @@ func (m *BackupAmendment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.NeedsSalvage {
 		i--
 		if m.NeedsSalvage {
@@ -2485,6 +2521,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.ActiveVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
+	if m.IsSalvageStarted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3225,6 +3264,15 @@ func (m *Command_SetObjectLock) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_StartSalvage) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *Outcome) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3480,6 +3528,9 @@ func (m *BackupAmendment) SizeVT() (n int) {
 	}
 	if m.NeedsSalvage {
 		n += 2
+	}
+	if m.ActiveVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3907,6 +3958,26 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 916:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSalvageStarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSalvageStarted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7019,6 +7090,27 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Operation = &Command_SetObjectLock{SetObjectLock: v}
 			}
 			iNdEx = postIndex
+		case 916:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartSalvage", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Operation = &Command_StartSalvage{StartSalvage: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8762,6 +8854,25 @@ func (m *BackupAmendment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.NeedsSalvage = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ActiveVersion", wireType)
+			}
+			m.ActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
@@ -269,6 +270,7 @@ func buildInstallRequest(backup *api.Backup, group consensus.GroupID,
 		return nil, rpc.Errorf(rpc.Invalid, "staged_writes of %s is damaged: %w", topology.FormatGroup(group), err)
 	}
 	saved.Id, saved.Index, saved.FencedGenerations = id, backup.Groups[group].Index, map[uint64]uint64{}
+	saved.ActiveVersion = mapAmendment.ActiveVersion
 	// A request in flight may name a bucket that the restored map lacks. The other buckets get a new generation.
 	for _, row := range mapAmendment.Known.GetRows() {
 		if bucket := row.GetBucket(); bucket != nil && !mapAmendment.KeepsLaterBuckets {
@@ -348,6 +350,9 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 	}
 	amendment.Known, amendment.NeedsSalvage = r.MergeKnownRows(knownMap), true
 	amendment.KeepsLaterBuckets = len(r.uploads) < len(r.ListGroups())
+	if format.GetActive() >= format.Version5 {
+		amendment.ActiveVersion = format.GetActive()
+	}
 	groups := r.groups
 	if r.isRollback && r.FindLeader(cluster.ControlGroup) != nil {
 		// The control group has no fence, so the shards keep theirs until it has been replaced for good.

@@ -62,6 +62,13 @@ func (s *Service) SalvagePage(ctx context.Context, userID uint64, request *api.S
 		&after.Sequence); err != nil && request.Cursor != "" {
 		return nil, rpc.Errorf(rpc.Invalid, "cursor is %q, expected the field next of a report", request.Cursor)
 	}
+	if request.Cursor == "" {
+		stepCtx, cancel := object.WithStepTimeout(ctx)
+		defer cancel()
+		if err := s.member.StartSalvage(stepCtx); err != nil {
+			return nil, err
+		}
+	}
 	if err := s.waitForStagedFileRemoval(ctx); err != nil {
 		return nil, err
 	}
@@ -211,11 +218,17 @@ func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterp
 	return err == nil, err
 }
 
-// CollectGarbage is maintenance.Collect. It deletes no kept copy while a restored record may need one.
+// CollectGarbage is maintenance.Collect. It deletes no kept copy while a restored record or an unfinished salvage may need one.
 func (s *Service) CollectGarbage(ctx context.Context, deleteKept bool) (*api.CollectionReport, error) {
 	if deleteKept {
 		if err := s.waitForCheck(ctx); err != nil {
 			return nil, err
+		}
+		if clusterMap, err := s.objects.RefreshMap(ctx); err != nil {
+			return nil, err
+		} else if clusterMap.IsSalvageStarted() {
+			return nil, rpc.Errorf(rpc.Conflict, "a salvage has not finished, and the kept copies may be the only ones of confirmed writes; "+
+				"repeat 'mobula admin salvage', or pass --accept-data-loss")
 		}
 	}
 	report, err := maintenance.Collect(ctx, s.objects, deleteKept)

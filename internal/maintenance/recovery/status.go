@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/mobula-store/mobula/api"
@@ -137,12 +138,17 @@ func (s *Service) GetClusterStatus(ctx context.Context) *api.ClusterStatus {
 		addDegradation(status, fmt.Sprintf("%d restored objects are not in every data site yet",
 			recovery.UnderreplicatedCount))
 	}
-	for _, backup := range recovery.Backups {
+	hasLostRetainedBlob := sync.OnceValue(func() bool { return s.administrator.HasLostRetainedBlob(ctx) })
+	for index := range recovery.Backups {
+		backup := &recovery.Backups[index]
+		if backup.State == api.BackupComplete && backup.RetainedCount > 0 && hasLostRetainedBlob() {
+			backup.State = api.BackupDamaged
+		}
 		switch backup.State {
 		case api.BackupOverLimit:
 			addDegradation(status, fmt.Sprintf("backup %s has exceeded its limit of retained bytes, and is no longer complete; take a new one", backup.ID))
 		case api.BackupDamaged:
-			addDegradation(status, fmt.Sprintf("backup %s lists deleted objects that have no intact copy on a live node; take a new one", backup.ID))
+			addDegradation(status, fmt.Sprintf("backup %s lists deleted objects that have no intact copy on a live node; start their nodes, or take a new one", backup.ID))
 		}
 	}
 	return status

@@ -28,7 +28,7 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 		var queries sync.WaitGroup
 		queries.Go(func() { holders, holdersErr = a.findUnconfirmedHolders(ctx, v) })
 		queries.Go(func() {
-			count, isExact := a.countBlobsWithoutLiveCopy(ctx, v)
+			count, isExact := a.countBlobsWithoutLiveCopy(ctx, v, false)
 			status.UnreadableCount, status.MoreMayBeUnreadable = count, !isExact
 		})
 		backlogCtx, cancel := context.WithTimeout(ctx, QuorumTimeout)

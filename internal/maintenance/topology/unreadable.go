@@ -30,6 +30,8 @@ type copyScan struct {
 type scanKey struct {
 	shard uint32
 	node  rpc.NodeID
+	// isForBackups selects the blobs that only backups retain, instead of all others.
+	isForBackups bool
 }
 
 type scanCursor struct {
@@ -64,8 +66,21 @@ func (a *Administrator) resumeScan(v View, lost []rpc.NodeID) *copyScan {
 	return scan
 }
 
+// HasLostRetainedBlob reports whether a blob that only backups retain is known to have no copy on a live node.
+func (a *Administrator) HasLostRetainedBlob(ctx context.Context) bool {
+	if lists := a.listLostHolders(View{Map: a.member.GetMap()}); len(lists) == 0 || len(lists[0]) == 0 {
+		return false
+	}
+	v, err := a.RefreshView(ctx)
+	if err != nil || ctx.Err() != nil {
+		return false
+	}
+	count, _ := a.countBlobsWithoutLiveCopy(ctx, v, true)
+	return count > 0
+}
+
 // countBlobsWithoutLiveCopy returns a lower bound, which isExact if the scan has ended. It costs nothing while a data site has all its nodes.
-func (a *Administrator) countBlobsWithoutLiveCopy(ctx context.Context, v View) (count int64, isExact bool) {
+func (a *Administrator) countBlobsWithoutLiveCopy(ctx context.Context, v View, isForBackups bool) (count int64, isExact bool) {
 	lists := a.listLostHolders(v)
 	if len(lists) == 0 {
 		return 0, false
@@ -79,7 +94,7 @@ func (a *Administrator) countBlobsWithoutLiveCopy(ctx context.Context, v View) (
 	for shardID := range v.GetShardCount() {
 		shards.Go(func() {
 			for _, node := range suspects {
-				count, isComplete := a.continueScan(ctx, scan, scanKey{shardID, node}, suspects)
+				count, isComplete := a.continueScan(ctx, scan, scanKey{shardID, node, isForBackups}, suspects)
 				if found.Add(count); !isComplete {
 					isPartial.Store(true)
 				}
@@ -101,12 +116,14 @@ func (a *Administrator) continueScan(ctx context.Context, scan *copyScan, key sc
 		hasUnreadable := false
 		for _, record := range records {
 			cursor.after = record.Copy.Id
-			if record.Kind == metadatapb.OwnerKind_OWNER_KIND_BACKUP || slices.ContainsFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return a.member.IsStoreLive(rpc.NodeID(stored.Node)) }) {
+			isRetained := record.Kind == metadatapb.OwnerKind_OWNER_KIND_BACKUP
+			if isRetained && !key.isForBackups || slices.ContainsFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return a.member.IsStoreLive(rpc.NodeID(stored.Node)) }) {
 				continue
 			}
 			// A blob with several suspect holders counts at the first of them.
 			first := slices.IndexFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return slices.Contains(suspects, rpc.NodeID(stored.Node)) })
-			if hasUnreadable = true; first >= 0 && rpc.NodeID(record.Blob.Copies[first].Node) == key.node {
+			// A scan for backups also stops at an object, which a backup may retain later.
+			if hasUnreadable = true; isRetained == key.isForBackups && first >= 0 && rpc.NodeID(record.Blob.Copies[first].Node) == key.node {
 				count++
 			}
 		}

@@ -215,8 +215,10 @@ type Backup struct {
 	BegunMs int64 `protobuf:"varint,110,opt,name=begun_ms,json=begunMs,proto3" json:"begun_ms,omitempty"`
 	// Set in the argument of a restore only: the generation up to which each bucket ID is fenced.
 	FencedGenerations map[uint64]uint64 `protobuf:"bytes,111,rep,name=fenced_generations,json=fencedGenerations,proto3" json:"fenced_generations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set in the argument of a restore only: as in BackupAmendment.
+	ActiveVersion uint32 `protobuf:"varint,113,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Backup) Reset() {
@@ -352,6 +354,13 @@ func (x *Backup) GetFencedGenerations() map[uint64]uint64 {
 		return x.FencedGenerations
 	}
 	return nil
+}
+
+func (x *Backup) GetActiveVersion() uint32 {
+	if x != nil {
+		return x.ActiveVersion
+	}
+	return 0
 }
 
 // RestoreCheck is the result of the last scan of a restored shard's records.
@@ -685,7 +694,7 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\rRestoredWrite\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12%\n" +
-	"\x04blob\x18\x03 \x01(\v2\x11.mobula.blob.BlobR\x04blob\"\x99\x05\n" +
+	"\x04blob\x18\x03 \x01(\v2\x11.mobula.blob.BlobR\x04blob\"\xc0\x05\n" +
 	"\x06Backup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04rank\x18\x02 \x01(\x04R\x04rank\x12\x17\n" +
@@ -704,7 +713,8 @@ const file_internal_metadata_metadatapb_recovery_proto_rawDesc = "" +
 	"\x0eaborted_writes\x18\v \x03(\v2\x14.mobula.blob.WriteIDR\rabortedWrites\x12?\n" +
 	"\x10undecided_writes\x18\f \x03(\v2\x14.mobula.blob.WriteIDR\x0fundecidedWrites\x12\x19\n" +
 	"\bbegun_ms\x18n \x01(\x03R\abegunMs\x12]\n" +
-	"\x12fenced_generations\x18o \x03(\v2..mobula.metadata.Backup.FencedGenerationsEntryR\x11fencedGenerations\x1aD\n" +
+	"\x12fenced_generations\x18o \x03(\v2..mobula.metadata.Backup.FencedGenerationsEntryR\x11fencedGenerations\x12%\n" +
+	"\x0eactive_version\x18q \x01(\rR\ractiveVersion\x1aD\n" +
 	"\x16FencedGenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc6\x01\n" +

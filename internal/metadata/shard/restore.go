@@ -37,7 +37,7 @@ func PrepareBackup(shardID uint32, batch *pebble.Batch, backup *metadatapb.Backu
 	if m.HasVersion(format.Version4) {
 		outcomes = backup
 	}
-	m.ratchetVersion(format.GetActive())
+	m.ratchetVersion(max(format.GetActive(), backup.ActiveVersion))
 	// The earlier backups have been replaced since, and their bytes deleted.
 	m.releaseBackups(func(other *metadatapb.Backup) bool { return other.Id != backup.Id })
 	if own := m.getRecovery(true).FindBackup(backup.Id); own != nil {
