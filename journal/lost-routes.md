@@ -32,3 +32,6 @@ With one metadata node cut, 7 to 16 of 40 PUTs failed for as long as the cut las
 In three simulated runs with 24 cuts, kills and pauses of whole sites and narrow links, no metadata node was marked.
 
 **Cost.** Four pings a second for each route: one for a metadata or storage node, two for a gateway. Storage nodes of a large cluster send a quarter of that, and take 12 s.
+
+**What failed.** The first form took the tasks from every marked node. If only the storage nodes of the two sites are cut apart, all are marked, and every finished attempt was discarded
+(`TestOutputWhoseOnlyCopyIsLostIsProducedAgain`). A marked node now keeps its tasks unless an unmarked one can run them.

@@ -63,6 +63,14 @@ func (m *Member) GetUnreachableSite(node rpc.NodeID) string {
 	return site
 }
 
+// HasRoutedStorageNode reports whether a live storage node that runs tasks reaches both data sites. Without one, the others keep their tasks.
+func (m *Member) HasRoutedStorageNode() bool {
+	return slices.ContainsFunc(m.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE), func(node *clusterpb.Node) bool {
+		id := rpc.NodeID(node.Id)
+		return node.TaskMillicores > 0 && !node.RefusesTasks() && m.IsStoreLive(id) && m.GetUnreachableSite(id) == ""
+	})
+}
+
 // GetRouteHealth reports whether the other data site's metadata nodes have answered this one lately, and whether GetUnreachableSite names one.
 func (m *Member) GetRouteHealth() (reachesAllSites, hasLostRoute bool) {
 	return m.reachesAllSites.Load(), m.GetUnreachableSite(m.id) != ""

@@ -108,9 +108,9 @@ func (a *Agent) storeOutput(t *attempt, result *metadatapb.NewResult) (err error
 
 // isGeneralOutage reports whether a store that failed with err would fail on another node too.
 func (a *Agent) isGeneralOutage(err error) bool {
-	code := rpc.GetCode(err)
+	code, member := rpc.GetCode(err), a.config.Objects.Member
 	return (code == rpc.SiteUnreachable || code == rpc.NoMajority || errors.Is(err, object.ErrCongested)) &&
-		a.config.Objects.Member.GetUnreachableSite(a.self.ID) == ""
+		(member.GetUnreachableSite(a.self.ID) == "" || !member.HasRoutedStorageNode())
 }
 
 func (a *Agent) reportWaiting(j *jobState, cause error) {

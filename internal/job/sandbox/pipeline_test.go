@@ -70,7 +70,7 @@ func isPresent(path string) bool {
 func TestOutputFilesAreCollected(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{})
-	s := f.newSandbox(Spec{Init: "touch $MOBULA_OUTPUT_DIR/from-init", Limits: Limits{DiskBytes: 4 << 20}})
+	s := f.newSandbox(Spec{Init: "touch from-init", Limits: Limits{DiskBytes: 4 << 20}})
 	runTask := func(command string) (report Report, contents map[string]string, failure *api.TaskError) {
 		_, failure = s.runTask(Task{Command: command, Report: &report, FileDirectory: f.directory})
 		return report, s.readFiles(report), failure

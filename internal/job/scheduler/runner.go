@@ -215,13 +215,13 @@ func (r *runner) refreshNodes() <-chan struct{} {
 	member := r.objects.Member
 	changes := member.WatchChanges()
 	nodes := member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)
-	infos := make([]nodeInfo, len(nodes))
+	infos, hasRoutedNode := make([]nodeInfo, len(nodes)), member.HasRoutedStorageNode()
 	reservation := jobplan.GetReservation(r.initial.Plan, &jobpb.Task{Stage: r.stage, IsInit: r.isRunningInit})
 	for index, node := range nodes {
 		id := rpc.NodeID(node.Id)
 		infos[index] = nodeInfo{
 			id: id, slotCount: jobplan.CountSlots(node, reservation), memoryBytes: node.TaskMemoryBytes,
-			isLive: member.IsStoreLive(id) && member.GetUnreachableSite(id) == "", site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
+			isLive: member.IsStoreLive(id) && (!hasRoutedNode || member.GetUnreachableSite(id) == ""), site: node.Site, isNear: node.Site == member.GetTransport().Self().Site,
 		}
 	}
 	// A slow node gets no task while another can run it.
