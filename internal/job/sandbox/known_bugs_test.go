@@ -1,0 +1,135 @@
+package sandbox
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+// runSuspendedTask runs a command that prints a line and then reads its stdin, which ends when whileSuspended has returned.
+func (s testSandbox) runSuspendedTask(command string, whileSuspended func()) (output string, err error) {
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	var stdout strings.Builder
+	task := Task{Command: command, Stdin: reader}
+	task.Stdout = writerFunc(func(data []byte) (int, error) {
+		if stdout.Len() == 0 {
+			defer writer.Close()
+			whileSuspended()
+		}
+		return stdout.Write(data)
+	})
+	failure, err := s.RunTask(s.Context(), task)
+	require.Nil(s, failure)
+	return stdout.String(), err
+}
+
+// hwloc, and so Open MPI's mpirun, finds no core without these directories.
+func TestKnownBugCoresHaveNoTopology(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{Limits: Limits{CPU: 2}})
+	output, failure := s.runTask(newTask("cd "+sysCPUPath+"/cpu1; if [ -d topology ]; then echo present; else echo absent; fi", nil))
+	require.Nil(t, failure)
+	testenv.ExpectBugIf(t, "N850", output == "absent\n", "%s/cpu1/topology does not exist", sysCPUPath)
+}
+
+func TestKnownBugUnflushedAnswerOfAWorkerWithATimerTimesOut(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	// A run counts only if the worker has printed its answer, which a busy machine can delay beyond the timeout.
+	for timeout := 2 * time.Second; timeout < defaultLimits.Timeout; timeout *= 2 {
+		w := f.newWorker(Spec{
+			Limits:      Limits{Timeout: timeout},
+			Environment: []string{"START=threading.Thread(target=time.sleep, args=(3600,), daemon=True).start()"},
+		})
+		w.command = `python3 -c "$(sed 's/, flush=True//' worker.py)"`
+		result := w.runAlone(`after = "os.write(2, b'answered')"`, textInput)
+		if result.Failure == nil || strings.Contains(result.Failure.Stderr, "answered") {
+			testenv.ExpectBugIf(t, "N845", result.Failure != nil && result.Failure.Code == api.Timeout, "an answered task failed: %+v", result.Failure)
+			return
+		}
+	}
+	t.Fatal("the worker printed no answer")
+}
+
+// The kernel accounts pipes by user ID, so the test repeats itself under an ID that no other test uses.
+func TestKnownBugAnotherJobShrinksATasksPipes(t *testing.T) {
+	const exclusiveUserID = ordinaryUserID + 1
+	if os.Geteuid() != exclusiveUserID {
+		if os.Geteuid() != 0 {
+			t.Skip("only root can switch to an unused user ID")
+		}
+		t.Parallel()
+		command := exec.Command(ownExecutable, "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
+		command.Dir = "/"
+		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: exclusiveUserID, Gid: exclusiveUserID}}
+		output, err := command.CombinedOutput()
+		require.NoError(t, err, "%s", output)
+		return
+	}
+	f := newFixture(t, Config{})
+	s, other := f.newSandbox(Spec{}), f.newSandbox(Spec{})
+	s.requirePrograms("python3")
+	// This task stands for many: it holds pipes of the size that the runner gives to each task's stdout.
+	holdPipes := fmt.Sprintf(`python3 -c '
+import contextlib, fcntl, os, sys
+with contextlib.suppress(PermissionError):
+    for _ in range(2000):
+        reader, writer = os.pipe()
+        os.close(writer)
+        fcntl.fcntl(reader, fcntl.F_SETPIPE_SZ, %d)
+pipes = [os.pipe() for _ in range(32)]
+print("ready", flush=True)
+sys.stdin.read()'`, streamPipeBytes)
+	var pipeSize string
+	_, err := other.runSuspendedTask(holdPipes, func() {
+		pipeSize, _ = s.runTask(newTask(`python3 -c 'import fcntl, os; print(fcntl.fcntl(os.pipe()[0], fcntl.F_GETPIPE_SZ), end="")'`, nil))
+	})
+	require.NoError(t, err)
+	pipeBytes, err := strconv.Atoi(pipeSize)
+	require.NoError(t, err)
+	testenv.ExpectBugIf(t, "N844", int64(pipeBytes) < 16*pageBytes, "a task's new pipe holds %d bytes", pipeBytes)
+}
+
+func TestKnownBugTaskSeesAnotherJobsLockInTheRoot(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{})
+	s, other := f.newSandbox(Spec{}), f.newSandbox(Spec{})
+	s.requirePrograms("flock")
+	var output string
+	_, err := other.runSuspendedTask("flock --shared /usr/bin/env sh -c 'echo locked; cat'", func() {
+		output, _ = s.runTask(newTask("flock --nonblock --conflict-exit-code 7 /usr/bin/env true || echo $?", nil))
+	})
+	require.NoError(t, err)
+	testenv.ExpectBugIf(t, "E15", output == "7\n", "the lock of another sandbox on /usr/bin/env conflicts with the task's")
+}
+
+// The disk is full for a fraction of a millisecond. A probe that meets that period discards the attempt, which is then repeated.
+func TestKnownBugDiskThatIsFullBetweenTwoProbesTruncatesAFile(t *testing.T) {
+	runOnSmallDisk(t, Config{}, func(f *fixture) {
+		require.NoError(t, os.WriteFile(os.TempDir()+"/filler", make([]byte, 14<<20), 0o600))
+		s := f.newSandbox(Spec{})
+		const command = `sh -c 'head -c 3M /dev/zero >other; echo result >file; rm other; cat file' 2>/dev/null`
+		var violation error
+		for attempt := 0; attempt < 200 && violation == nil; attempt++ {
+			var stdout strings.Builder
+			task := newTask(command, nil)
+			task.Stdout = &stdout
+			if failure, err := s.RunTask(t.Context(), task); failure == nil && err == nil && stdout.String() != "result\n" {
+				violation = fmt.Errorf("the task succeeded with the output %q", stdout.String())
+			}
+		}
+		testenv.ExpectBug(t, "N333", violation)
+	})
+}
