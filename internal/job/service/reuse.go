@@ -136,7 +136,7 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 			return err
 		}
 		// Earlier versions took for successes some tasks that had crashed, read a damaged input, lost a link or cut a record.
-		if result.FormatVersion < format.Version4 {
+		if result.FormatVersion < min(format.GetActive(), format.Version5) {
 			continue
 		}
 		if result.HostUnixMs != 0 && changes[result.NodeName] >= result.HostUnixMs {

@@ -18,7 +18,7 @@ func TestResultOfAnEarlierVersionRunsAgain(t *testing.T) {
 		require.NoError(t, err)
 		reusable, output := ReusableOutputs{}, &metadatapb.Object{Blob: &blobpb.Blob{Size: 1, Data: []byte("1")}}
 		require.NoError(t, reusable.addRows(record, []*metadatapb.TaskResult{{Body: body, Output: output}}, nil))
-		require.Equal(t, version >= format.Version4, len(reusable) == 1, "version %d", version)
+		require.Equal(t, version >= format.Version5, len(reusable) == 1, "version %d", version)
 	}
 }
 
