@@ -29,7 +29,7 @@ func (b *scriptBuilder) addArithmetic(stage *syntax.Stmt, at position, addConten
 	siteIndex := b.addSite(siteStage{name: "arithmetic", start: start, end: end})
 	if isLet {
 		b.insert(start, "_mb_")
-		b.insert(start+uint(len("let")), fmt.Sprintf(" %d %s", siteIndex, at.tested))
+		b.insert(start+uint(len("let")), fmt.Sprintf(` %d %s "$#" "$@"`, siteIndex, at.tested))
 		addContents()
 		return
 	}

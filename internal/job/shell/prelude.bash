@@ -108,11 +108,13 @@ _mb_check_arithmetic() {
   return "$_mb_result";
 };
 
-# _mb_let SITE TESTED EXPRESSION... is let with that check.
+# _mb_let SITE TESTED COUNT PARAMETER... EXPRESSION... is let with that check. A subscript may name the caller's COUNT parameters.
 _mb_let() {
-  local _mb_expression=${*: -1} _mb_value;
-  if (($# > 2)) && builtin let "${@:3:$#-3}" _mb_value=_mb_expression 1; then return "$((!_mb_value))"; fi;
-  (($2 & 1)) || _mb_fail "$1" 0 1;
+  local _mb_let_site=$1 _mb_let_tested=$2 _mb_count=$(($# - $3 - 3)) _mb_expression=${*: -1} _mb_value;
+  local _mb_expressions=("${@:$3+4}");
+  builtin set -- "${@:4:$3}";
+  if ((_mb_count)) && builtin let "${_mb_expressions[@]:0:_mb_count-1}" _mb_value=_mb_expression 1; then return "$((!_mb_value))"; fi;
+  ((_mb_let_tested & 1)) || _mb_fail "$_mb_let_site" 0 1;
   return 1;
 };
 

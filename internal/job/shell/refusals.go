@@ -93,8 +93,9 @@ func printsToStderr(statement *syntax.Stmt) bool {
 	})
 }
 
-// usesVariable reports whether the command or one of its traps expands name, other than in a message on stderr or in a trap's assignment.
+// usesVariable reports whether the command or one of its traps may read name, other than in a message on stderr or in a trap's assignment.
 func (b *scriptBuilder) usesVariable(name string) (isUsed bool) {
+	var trapWords []*syntax.Word
 	inspectFile := func(file *syntax.File, isTrap bool) {
 		syntax.Walk(file, func(node syntax.Node) bool {
 			switch node := node.(type) {
@@ -102,6 +103,12 @@ func (b *scriptBuilder) usesVariable(name string) (isUsed bool) {
 				return !printsToStderr(node) && (!isTrap || !isAssignment(node))
 			case *syntax.ParamExp:
 				isUsed = isUsed || node.Param != nil && node.Param.Value == name
+			case *syntax.CallExpr:
+				if b.listBuiltinWords(node)[0] == "trap" {
+					trapWords = node.Args // An action is inspected as a file of its own.
+				}
+			case *syntax.Word:
+				isUsed = isUsed || !slices.Contains(trapWords, node) && hasIdentifier(node.Parts, name)
 			}
 			return true
 		})
@@ -113,4 +120,20 @@ func (b *scriptBuilder) usesVariable(name string) (isUsed bool) {
 		}
 	}
 	return isUsed
+}
+
+// hasIdentifier reports whether literal text contains name, which arithmetic, a reference or eval would read without a $.
+func hasIdentifier(parts []syntax.WordPart, name string) bool {
+	return slices.ContainsFunc(parts, func(part syntax.WordPart) bool {
+		var text string
+		switch part := part.(type) {
+		case *syntax.Lit:
+			text = part.Value
+		case *syntax.SglQuoted:
+			text = part.Value
+		case *syntax.DblQuoted:
+			return hasIdentifier(part.Parts, name)
+		}
+		return slices.Contains(strings.FieldsFunc(text, func(character rune) bool { return !syntax.ValidName("_" + string(character)) }), name)
+	})
 }

@@ -397,6 +397,13 @@ func TestEmptyFirstWordIsNoProgram(t *testing.T) {
 	})
 }
 
+func TestLetSeesTheParametersOfItsCaller(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{`declare -A sums; add() { let 'sums[$1] += 7'; }; add a; add a; add b; echo ${sums[a]} ${sums[b]}`, ""},
+		{`set -- 2 'x y'; let 'a[$1]=4' 'a[$#+3]=5' && echo ${!a[@]} "$@"; let 'a[$1]-4' || echo zero`, ""},
+	})
+}
+
 func TestKeywordOptionIsRefused(t *testing.T) {
 	require.ErrorContains(t, Validate("set -ek; true"), "set -k")
 	require.ErrorContains(t, Validate("set -o keyword"), "set -k")
@@ -413,6 +420,8 @@ func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
 		function + "set -E; trap 'echo error' ERR; f | cat":       "ERR trap",
 		function + "set -E; trap 'rm -f x' ERR; f & wait":         "ERR trap",
 		"trap 'last=$BASH_COMMAND' DEBUG; trap 'echo $last' EXIT": "DEBUG trap",
+		function + "trap 'bad=1' ERR; ! f; echo $((bad))":         "ERR trap",
+		function + "trap 'bad=1' ERR; ! f; let 'n=bad+1'":         "ERR trap",
 		"(echo $BASH_SUBSHELL) & wait":                            "BASH_SUBSHELL",
 	} {
 		require.ErrorContains(t, Validate(text), expected, text)
@@ -430,7 +439,7 @@ func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
 
 func TestKnownBugIntrospectionSeesTheChecks(t *testing.T) {
 	t.Parallel()
-	for _, text := range []string{"f() { cat /dev/null; }; declare -f f", "echo $(true; echo $LINENO)"} {
+	for _, text := range []string{"f() { cat /dev/null; }; declare -f f", "echo $(true; echo $LINENO)", "exec 2>&1; trap 'echo error >&2' ERR; f() { grep X /dev/null; }; ! f"} {
 		expected := runBash(t, []string{"bash", "-c", text}, smallInput)
 		actual, failure := runChecked(t, text, smallInput)
 		testenv.ExpectBugIf(t, "N186", failure == nil && actual.stdout != expected.stdout, "%s printed %q, and %q in plain bash", text, actual.stdout, expected.stdout)
