@@ -65,7 +65,10 @@ func (t *hostProgramTracker) recordExec(process trace.Process, path string) {
 	if !filepath.IsAbs(path) {
 		path = process.ReadDirectory() + "/" + path
 	}
-	path = filepath.Clean(path)
+	// A task's link may lead to a script of the host. Those in /proc and /dev would lead to the runner's own files.
+	if path = filepath.Clean(path); !t.isHostPath(path) && !isInDirectory(path, "/proc") && !isInDirectory(path, "/dev") {
+		path = resolveHostPath(path)
+	}
 	executablePath := process.GetExecutablePath()
 	executable, _ := readFileStamp(executablePath)
 	if t.recordFile(path, path).id == executable.id {
@@ -79,9 +82,9 @@ func (t *hostProgramTracker) recordExec(process trace.Process, path string) {
 	t.recordFile(strings.TrimSuffix(path, " (deleted)"), executablePath)
 }
 
-// isHostPath adds the tool directories in /tmp to IsNodePath.
+// isHostPath adds the tool directories in /tmp to IsNodePath, and excludes the name that the kernel gives to a memfd.
 func (t *hostProgramTracker) isHostPath(path string) bool {
-	return IsNodePath(path) || slices.ContainsFunc(t.root.ToolDirectories, func(directory []byte) bool {
+	return IsNodePath(path) && !strings.HasPrefix(path, "/memfd:") || slices.ContainsFunc(t.root.ToolDirectories, func(directory []byte) bool {
 		return isInDirectory(path, string(directory))
 	})
 }

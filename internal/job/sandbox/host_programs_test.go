@@ -1,11 +1,13 @@
 package sandbox
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func takeDigests(s *Sandbox) map[string]uint64 {
@@ -32,11 +34,14 @@ func TestEachUsedProgramOfTheHostIsReported(t *testing.T) {
 	install("bin/unused", "#!/bin/sh\n")
 	f := newFixture(t, Config{ToolDirectories: []string{tools}})
 	assets := []File{{Name: "script", Data: []byte("#!/usr/bin/perl\nsystem 'aligner';\n")}}
+	memfdCommand := fmt.Sprintf(`perl -e '$n = "own"; $d = syscall(%d, $n, 0); system "cat /bin/true >/proc/$$/fd/$d"; exec "/proc/self/fd/$d"; die'`, unix.SYS_MEMFD_CREATE)
 	for command, expected := range map[string][]string{
 		"aligner":                             {"aligner", "sh"},
 		"./script":                            {"aligner", "perl"},
 		"cd " + tools + "/bin; ../helper":     {tools + "/helper", "bash"},
 		"ln -s /bin/sleep link; ./link 0":     {"sleep"},
+		"ln -s " + tools + "/helper h; ./h":   {tools + "/helper", "sh"},
+		memfdCommand:                          {"perl"},
 		"zcat | grep -c a":                    {"zcat", "gzip", "grep"},
 		"xargs -n1 /bin/echo <<<a >/dev/null": {"xargs", "echo"},
 	} {
@@ -49,6 +54,7 @@ func TestEachUsedProgramOfTheHostIsReported(t *testing.T) {
 		}
 		require.NotContains(t, digests, "unused")
 		require.NotContains(t, digests, "/work/script")
+		require.NotContains(t, digests, "/memfd:own")
 	}
 
 	s := f.newSandbox(Spec{})
