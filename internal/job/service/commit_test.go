@@ -166,6 +166,22 @@ func TestLongTaskIsNotRepeatedForASuccessor(t *testing.T) {
 	// A node retains the result of a task from one second on.
 	id := f.submitJob(f.newSpec(mapPhase(f.gateCommand + "; sleep 1; date +%s%N")))
 	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.RunningCount == 1 })
+	f.requireGatedTaskSurvivesItsScheduler(id)
+}
+
+// A short task's row reaches the majority, provided that an earlier commit has recorded the task's programs.
+func TestShortTaskIsNotRepeatedForASuccessor(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putNumbers(2)
+	f.cluster.KillNode("west-storage-1")
+	id := f.submitJob(f.newSpec(mapPhase(`read -r n; if [ $n = 000 ]; then sleep 0; date >/dev/null; else ` + f.gateCommand + "; date +%s%N; fi")))
+	f.waitForStatus(id, func(status *api.JobStatus) bool { return status.SucceededCount == 1 && status.RunningCount == 1 })
+	f.requireGatedTaskSurvivesItsScheduler(id)
+}
+
+// requireGatedTaskSurvivesItsScheduler expects that the job's only output is the time at which that task has ended.
+func (f gatedFixture) requireGatedTaskSurvivesItsScheduler(id string) {
 	replicas := []string{"west-metadata-1", "west-metadata-2"}
 	for _, name := range replicas {
 		f.cluster.KillNode(name)
@@ -180,6 +196,6 @@ func TestLongTaskIsNotRepeatedForASuccessor(t *testing.T) {
 	f.useGateway("west")
 	f.waitForEnd(id, api.JobSucceeded)
 	printedAt, err := strconv.ParseInt(strings.TrimSpace(f.readOutputs(id)), 10, 64)
-	require.NoError(t, err)
-	require.Less(t, printedAt, killedAt.UnixNano())
+	require.NoError(f, err)
+	require.Less(f, printedAt, killedAt.UnixNano())
 }
