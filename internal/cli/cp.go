@@ -65,7 +65,7 @@ type copier struct {
 	// a directory's lock spin in the kernel, whereas goroutines wait for free.
 	directoryMutex sync.Mutex
 	// keyByFile holds the files that this command has downloaded or kept. directoryMutex guards it.
-	keyByFile map[fileID]string
+	keyByFile map[fileClaim]string
 	plan      *changePlan
 	// destinationKeys is the listing with which a sync has started. sourcePaths is set for deletesExtras.
 	destinationKeys map[string]bool
@@ -116,7 +116,7 @@ func (o *copyOptions) configureCommand(command *cobra.Command) {
 		return cmp.Or(o.parseExclusions(), o.validate(arguments[0], arguments[1]))
 	}
 	command.RunE = runWithClient(func(in *invocation) error {
-		c := &copier{invocation: in, copyOptions: *o, keyByFile: map[fileID]string{}, plan: newPlan()}
+		c := &copier{invocation: in, copyOptions: *o, keyByFile: map[fileClaim]string{}, plan: newPlan()}
 		if err := c.rejectRootedExclusions(); err != nil {
 			return err
 		}
@@ -229,6 +229,7 @@ func (c *copier) transferPrefix(prefix objectName, copyOne func(object client.Ob
 			objectCount++
 			suffix := object.Key[len(prefix.key):]
 			if c.exclusions.Matches(suffix) {
+				c.sourcePaths.addDirectories(suffix)
 				continue
 			}
 			c.sourcePaths.add(suffix)

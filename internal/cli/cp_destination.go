@@ -95,15 +95,22 @@ func getFileID(info fs.FileInfo) fileID {
 	return fileID{status.Dev, status.Ino}
 }
 
+// fileClaim identifies a file by its own ID, or one name of a file that has several by the ID of the parent directory.
+type fileClaim struct {
+	id   fileID
+	name string
+}
+
 // checkReplaceable fails unless name is absent, a file, or a link to no directory. It also fails for a file that this command has
 // written or kept for another key, as it would through a linked directory or where names ignore case. The caller holds directoryMutex.
-func (c *copier) checkReplaceable(parent *os.Root, name string) error {
+func (c *copier) checkReplaceable(parent *os.Root, entry fileClaim) error {
+	name := entry.name
 	existing, err := parent.Lstat(name)
 	switch {
 	case err != nil:
 		return nil //nolint:nilerr // The rename reports any error but absence.
 	case existing.Mode().IsRegular():
-		if key, isClaimed := c.keyByFile[getFileID(existing)]; isClaimed {
+		if key := cmp.Or(c.keyByFile[fileClaim{id: getFileID(existing)}], c.keyByFile[entry]); key != "" {
 			return fmt.Errorf("key %q maps to the same local file; copy this one by itself to a file name of your choice", key)
 		}
 		return nil
@@ -121,9 +128,14 @@ func (c *copier) claimFile(key string, file *os.File, parent *os.Root, currentNa
 	if err != nil {
 		return err
 	}
+	parentInfo, err := parent.Stat(".")
+	if err != nil {
+		return err
+	}
+	claim := fileClaim{getFileID(parentInfo), name}
 	c.directoryMutex.Lock()
 	defer c.directoryMutex.Unlock()
-	if err := c.checkReplaceable(parent, name); err != nil {
+	if err := c.checkReplaceable(parent, claim); err != nil {
 		return err
 	}
 	if currentName != name {
@@ -133,8 +145,9 @@ func (c *copier) claimFile(key string, file *os.File, parent *os.Root, currentNa
 	}
 	// Replacing one name of a file that has several leaves the others intact.
 	if info.Sys().(*syscall.Stat_t).Nlink == 1 {
-		c.keyByFile[getFileID(info)] = key
+		claim = fileClaim{id: getFileID(info)}
 	}
+	c.keyByFile[claim] = key
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -59,7 +60,12 @@ func generateExclusion(random *rand.Rand) (pattern string, excluded *regexp.Rege
 	if !strings.Contains(pattern, "/") {
 		expression = "(.*/)?" + expression
 	}
-	if random.IntN(4) == 0 && !strings.HasSuffix(pattern, "**") {
+	if random.IntN(2) == 0 {
+		pattern = strings.ReplaceAll(pattern, "work", "{work}")
+	}
+	if strings.HasSuffix(pattern, "**") {
+		pattern += pickRandom(random, []string{"", "/"})
+	} else if random.IntN(4) == 0 {
 		return pattern + "/", regexp.MustCompile("^" + expression + "/")
 	}
 	return pattern, regexp.MustCompile("^" + expression + "(/|$)")
@@ -130,6 +136,32 @@ func checkSyncAgainstModel(t *testing.T, random *rand.Rand, prefix string) {
 	require.Equal(t, source, loadTree(t, from))
 }
 
+// checkLinkedSyncAgainstModel downloads to a directory whose subdirectories are links. Each file must behave as in a real subdirectory.
+func checkLinkedSyncAgainstModel(t *testing.T, random *rand.Rand, prefix string) {
+	source, destination := generateTree(random), generateTree(random)
+	pattern, excluded := generateExclusion(random)
+	source["README"] = ""
+	if excluded.MatchString("README") {
+		pattern, excluded = "work/", regexp.MustCompile("(^|/)work/")
+	}
+	from, to := storeTree(t, source, false, prefix+"from"), writeTree(t, destination)
+	for index, name := range []string{"work", "work2", "lane1", "lane5"} {
+		if target := fmt.Sprint("target", index); os.Rename(to+"/"+name, to+"/"+target) == nil {
+			require.NoError(t, os.Symlink(target, to+"/"+name))
+		}
+	}
+	requireSuccess(t, "sync", "--delete", "--exclude", pattern, from, to)
+	for _, path := range slices.Concat(slices.Collect(maps.Keys(source)), slices.Collect(maps.Keys(destination))) {
+		expected, isExpected := source[path]
+		if excluded.MatchString(path) {
+			expected, isExpected = destination[path]
+		}
+		content, err := os.ReadFile(to + "/" + path)
+		require.Equal(t, isExpected, err == nil, "existence of %s with --exclude %s", path, pattern)
+		require.Equal(t, expected, string(content), path)
+	}
+}
+
 func checkMoveAgainstModel(t *testing.T, random *rand.Rand, prefix string) {
 	tree, directory := generateTree(random), pickRandom(random, []string{"work", "lane1"})
 	moved, remaining := modelTree{}, maps.Clone(tree)
@@ -173,6 +205,7 @@ func TestSyncMoveAndRemoveFollowTheirModel(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			checks[seed%len(checks)](t, rand.New(rand.NewPCG(uint64(seed), 0)), fmt.Sprintf("s3://runs/%d/", seed))
+			checkLinkedSyncAgainstModel(t, rand.New(rand.NewPCG(uint64(seed), 1)), fmt.Sprintf("s3://runs/%d/linked/", seed))
 		})
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/glob"
 )
 
-// sourceListing has the relative paths of a source that are not excluded, with their directories, which end in a slash.
+// sourceListing has the relative paths of a source that are not excluded, and the directories of all its keys, which end in a slash.
 type sourceListing map[string]bool
 
 // add does nothing to a nil listing.
@@ -23,6 +23,13 @@ func (l sourceListing) add(relativePath string) {
 	for end := len(relativePath); end > 0; {
 		end = strings.LastIndexByte(relativePath[:end-1], '/') + 1
 		l[relativePath[:end]] = true
+	}
+}
+
+// addDirectories records the directories of an excluded key, which may be links in a local destination.
+func (l sourceListing) addDirectories(relativePath string) {
+	if end := strings.LastIndexByte(relativePath, '/'); end > 0 && isRelativePath(relativePath[:end]) {
+		l.add(relativePath[:end+1])
 	}
 }
 
@@ -82,7 +89,9 @@ type extraFileFinder struct {
 	exclusions  glob.Exclusions
 	// sourcePathsByDirectory has the local directories to which the source's directories resolve.
 	sourcePathsByDirectory map[fileID][]string
-	// isTraversed marks those directories and the ones above them.
+	// linkPathsByDirectory has the targets of the links that the walk has met.
+	linkPathsByDirectory map[fileID][]string
+	// isTraversed marks the source's directories, those with a file that is excluded behind a link, and the ones above them.
 	isTraversed map[fileID]bool
 	// isFound marks the source's files that the walk has met.
 	isFound    map[string]bool
@@ -95,17 +104,25 @@ func listExtraFiles(root string, sourcePaths sourceListing, exclusions glob.Excl
 	if _, err := os.Stat(root); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
-	f := &extraFileFinder{root, sourcePaths, exclusions, map[fileID][]string{}, map[fileID]bool{}, map[string]bool{}, nil}
+	f := &extraFileFinder{root, sourcePaths, exclusions, map[fileID][]string{}, map[fileID][]string{}, map[fileID]bool{}, map[string]bool{}, nil}
 	for relativePath := range sourcePaths {
 		if !isDirectoryPath(relativePath) {
 			continue
 		}
 		if info, err := os.Stat(joinLocalPath(root, relativePath)); err == nil {
 			f.sourcePathsByDirectory[getFileID(info)] = append(f.sourcePathsByDirectory[getFileID(info)], relativePath)
+			f.isTraversed[getFileID(info)] = true
 		}
 	}
-	if _, err := f.walkDirectory([]string{""}); err != nil {
+	if _, err := f.walkDirectory([]string{""}, nil); err != nil {
 		return nil, err
+	}
+	// A link may follow its target in the walk, so only a second one knows the paths that an exclusion may match.
+	if linkPaths := f.linkPathsByDirectory; len(exclusions) > 0 && len(linkPaths) > 0 {
+		f.candidates, f.linkPathsByDirectory = nil, map[fileID][]string{}
+		if _, err := f.walkDirectory([]string{""}, linkPaths); err != nil {
+			return nil, err
+		}
 	}
 	// Where names ignore case, the directory lists a source's file in another spelling.
 	isSourceFile := map[fileID]bool{}
@@ -127,7 +144,8 @@ func listExtraFiles(root string, sourcePaths sourceListing, exclusions glob.Excl
 }
 
 // walkDirectory collects the candidates in the directory that has the given paths, of which the first has no link.
-func (f *extraFileFinder) walkDirectory(paths []string) (isTraversed bool, err error) {
+// linkPaths is the linkPathsByDirectory of an earlier walk.
+func (f *extraFileFinder) walkDirectory(paths []string, linkPaths map[fileID][]string) (isTraversed bool, err error) {
 	info, err := os.Stat(joinLocalPath(f.root, paths[0]))
 	if err != nil {
 		return false, err
@@ -135,7 +153,7 @@ func (f *extraFileFinder) walkDirectory(paths []string) (isTraversed bool, err e
 	sourcePaths := f.sourcePathsByDirectory[getFileID(info)]
 	isTraversed = len(sourcePaths) > 0
 	defer func() { f.isTraversed[getFileID(info)] = isTraversed }()
-	for _, path := range sourcePaths {
+	for _, path := range slices.Concat(sourcePaths, linkPaths[getFileID(info)]) {
 		if !slices.Contains(paths, path) {
 			paths = append(paths, path)
 		}
@@ -151,17 +169,22 @@ func (f *extraFileFinder) walkDirectory(paths []string) (isTraversed bool, err e
 		isLink := entry.Type()&fs.ModeSymlink != 0
 		isKept := !isLink && !entry.Type().IsRegular() || isPartialDownload(entry)
 		var directoryPaths []string
-		for _, path := range paths {
+		for index, path := range paths {
 			path += entry.Name()
 			if f.sourcePaths[path] {
 				f.isFound[path] = true
 			}
 			// A link may lead to a directory that is not mounted.
-			isKept = isKept || f.sourcePaths[path] || f.sourcePaths[path+"/"] || f.exclusions.Matches(path) || isLink && f.exclusions.Matches(path+"/")
+			isExcluded := f.exclusions.Matches(path) || isLink && f.exclusions.Matches(path+"/")
+			isKept = isKept || isExcluded || f.sourcePaths[path] || f.sourcePaths[path+"/"]
+			isTraversed = isTraversed || isExcluded && index > 0
 			directoryPaths = append(directoryPaths, path+"/")
 		}
+		if isLink {
+			f.recordLink(directoryPaths)
+		}
 		if entry.IsDir() {
-			isChildTraversed, err := f.walkDirectory(directoryPaths)
+			isChildTraversed, err := f.walkDirectory(directoryPaths, linkPaths)
 			if err != nil {
 				return false, err
 			}
@@ -171,4 +194,11 @@ func (f *extraFileFinder) walkDirectory(paths []string) (isTraversed bool, err e
 		}
 	}
 	return isTraversed, nil
+}
+
+// recordLink adds the paths of a link to linkPathsByDirectory. They end in a slash, so they resolve only to a directory.
+func (f *extraFileFinder) recordLink(paths []string) {
+	if target, err := os.Stat(joinLocalPath(f.root, paths[0])); err == nil && target.IsDir() {
+		f.linkPathsByDirectory[getFileID(target)] = append(f.linkPathsByDirectory[getFileID(target)], paths...)
+	}
 }

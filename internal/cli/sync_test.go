@@ -121,6 +121,27 @@ func TestSyncDeletesOnlyWhatTheSourceLacks(t *testing.T) {
 		require.FileExists(t, local+"/unmounted")
 	})
 
+	t.Run("link to excluded keys outside the destination", func(t *testing.T) {
+		local := t.TempDir()
+		require.NoError(t, os.Symlink(writeTree(t, map[string]string{"b": ""}), local+"/volume"))
+		require.NoError(t, os.Symlink("volume", local+"/raw"))
+		runLine(t, "sync --delete --exclude b s3://runs/in "+local)
+		require.FileExists(t, local+"/raw/b")
+	})
+
+	t.Run("two keys for one name of a hard-linked file", func(t *testing.T) {
+		local := writeTree(t, map[string]string{"d/a": "same"})
+		require.NoError(t, os.Link(local+"/d/a", local+"/d/b"))
+		for _, key := range []string{"d/a", "d/b"} {
+			putObject(t, "s3://runs/linked/"+key, "same")
+		}
+		runLine(t, "sync s3://runs/linked "+local)
+		require.NoError(t, os.Symlink("d", local+"/latest"))
+		putObject(t, "s3://runs/linked/latest/a", "other")
+		requireRefusal(t, "sync --parallel 1 s3://runs/linked "+local, "maps to the same local file")
+		require.Equal(t, map[string]string{"d/a": "same", "d/b": "same"}, readTree(t, local))
+	})
+
 	t.Run("partial downloads", func(t *testing.T) {
 		local := t.TempDir()
 		root, err := os.OpenRoot(local)

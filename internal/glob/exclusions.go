@@ -19,11 +19,15 @@ type exclusion struct {
 // a pattern without a slash matches a name at any depth, and a trailing slash matches only directories.
 type Exclusions []exclusion
 
-// ParseExclusions compiles pattern. Brackets and braces before the first wildcard also match themselves.
+// ParseExclusions compiles pattern. Brackets and braces before the first wildcard also match themselves,
+// and braces around one item also match that item.
 func ParseExclusions(pattern string) (exclusions Exclusions, err error) {
 	texts := []string{pattern}
 	if literal := pattern[:strings.IndexAny(pattern+"*", wildcards)]; IsPattern(literal) {
 		texts = append(texts, Escape(literal)+pattern[len(literal):])
+	}
+	if unwrapped := unwrapSingleItems(pattern); unwrapped != pattern && unwrapped != "" {
+		texts = append(texts, unwrapped)
 	}
 	for _, text := range texts {
 		alternatives, err := expandBraces(text)
@@ -42,13 +46,29 @@ func ParseExclusions(pattern string) (exclusions Exclusions, err error) {
 			} else if err == nil {
 				exclusions = append(exclusions, exclusion{translated, isDirectoryOnly})
 			}
-			// A directory of which everything is excluded need not be readable.
-			if directory, isRecursive := strings.CutSuffix(translated, recursiveSuffix); isRecursive && !isDirectoryOnly {
+			// A directory of which everything is excluded need not be readable. X/**/ matches the directory X too.
+			directory, isRecursive := strings.CutSuffix(translated, recursiveSuffix)
+			if isRecursive && (!isDirectoryOnly || strings.HasSuffix(alternative, "/**")) {
 				exclusions = append(exclusions, exclusion{directory, true})
 			}
 		}
 	}
 	return exclusions, nil
+}
+
+// unwrapSingleItems removes the braces that enclose neither a list nor a range.
+func unwrapSingleItems(text string) string {
+	var unwrapped strings.Builder
+	for text != "" {
+		if items, size := splitList(text); len(items) == 1 && !numberRangePattern.MatchString(items[0]) && !letterRangePattern.MatchString(items[0]) {
+			text = items[0] + text[size:]
+			continue
+		}
+		token := tokenPattern.FindString(text)
+		unwrapped.WriteString(token)
+		text = text[len(token):]
+	}
+	return unwrapped.String()
 }
 
 // Matches reports whether relativePath or one of its directories is excluded. A directory's path ends in a slash.

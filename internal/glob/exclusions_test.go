@@ -14,7 +14,8 @@ func TestExclusionPatterns(t *testing.T) {
 		"*.tmp": "a.tmp d/.b.tmp", "/*.tmp": "a.tmp", "./d/*": "d/.b.tmp d/logs/x d/e", "logs": "logs logs/x d/logs/x",
 		"logs/": "logs/x d/logs/x", "**/logs/x": "logs/x d/logs/x", "e?": "", "lane{1..4}": "lane2/r", "S[[:digit:]].bam": "S1.bam",
 		"log*/**": "logs/x", "d[!0-9]*": "", "run[1]/*": "run[1]/x run1/x", `run\[1\]`: "run[1]/x", "{e,logs/}": "logs/x d/logs/x d/e",
-		"work/**": "work/", "[*S]1.bam": "S1.bam",
+		"work/**": "work/", "[*S]1.bam": "S1.bam", "d/**/": "d/.b.tmp d/logs/x d/e", "d/**/*/": "d/logs/x",
+		"*.{bam}": "S1.bam", "{{S}1,a}.{{bam},x}": "S1.bam", "{lane{1..4}}": "lane2/r", `*.\{bam\}`: "", "{}": "",
 	} {
 		exclusions, err := ParseExclusions(pattern)
 		require.NoError(t, err, pattern)
