@@ -99,7 +99,8 @@ def test_mappings_are_exact_and_data_frames_follow_the_rules_of_sheets(client):
     rows = [{"a": "s1 "}, {"a": "s1"}]
     assert client.submit_job(Map('echo "[$a]"'), tasks=[*rows, {"a": "#"}]).read_output() == b"[s1 ]\n[s1]\n[#]\n"
     phases = Map('echo "[$a]"'), Reduce("wc -l", group_by="a")
-    assert client.submit_job(*phases, tasks=pandas.DataFrame(rows)).read_output() == b"2\n"
+    with pytest.raises(ValueError, match="at its start or end"):
+        client.submit_job(*phases, tasks=pandas.DataFrame(rows))
     with pytest.raises(mobula.ApiError, match="look alike"):
         client.submit_job(*phases, tasks=rows)
     with pytest.raises(mobula.ApiError, match="line 3: the column a of group-by is empty"):

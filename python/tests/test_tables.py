@@ -44,3 +44,11 @@ def test_manual_reads_a_sheet_as_written(tmp_path, monkeypatch):
     Path("pairs.csv").write_text("a,b\nNA,007\n")
     table = eval(re.search(r"pandas\.read_csv\(.*?\)", manual)[0])
     assert format_table(table) == "a,b\r\nNA,007\r\n"
+
+
+@pytest.mark.parametrize("cell", ["chr1 ", " chr1", " ", "\u00a0a", "\u200b"])
+def test_padded_cell_of_a_data_frame_is_refused(cell):
+    rows = [{"a": "x", "b": cell}]
+    with pytest.raises(ValueError, match=r"row 0 of tasks.*to_dict"):
+        format_table(pandas.DataFrame(rows))
+    assert format_table(rows) == f'"a","b"\r\n"x","{cell}"\r\n'

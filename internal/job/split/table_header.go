@@ -19,8 +19,8 @@ const (
 
 var (
 	numberPattern = regexp.MustCompile(`^ *"?[-+]?[.,]?\d[\d.,]*([eE][-+]?\d+)?"? *$`)
-	// nonNamePattern matches what stands in for a number: no letter, a comparison, or the spelling of a missing or infinite value.
-	nonNamePattern = regexp.MustCompile(`(?i)^\PL*$|^[ "]*[<>]|^\PL*(n[./]?[ad]|nan|nil|null|none|missing|unknown|inf|infinity)\PL*$`)
+	// nonNamePattern matches what stands in for a number: no letter, a comparison, an error of a spreadsheet, or the spelling of a missing or infinite value.
+	nonNamePattern = regexp.MustCompile(`(?i)^\PL*$|^[ "]*([<>]|#[\pL/\d]+[!?]|err:\d)|^\PL*(n[./]?[ad]|nan|nil|null|none|missing|unknown|inf|infinity)\PL*$`)
 )
 
 // tableRow describes one of the first records of a table.

@@ -143,6 +143,17 @@ func mayEncloseRows(cells []string) bool {
 	return false
 }
 
+// repeatsHeader reports whether cells are names, in any case and order. Single letters are usual values, so they must be equal.
+func repeatsHeader(cells, names []string) bool {
+	containsAll := func(values, others []string) bool {
+		return !slices.ContainsFunc(others, func(other string) bool {
+			return !slices.ContainsFunc(values, func(value string) bool { return strings.EqualFold(value, other) })
+		})
+	}
+	isWord := func(name string) bool { return len(name) > 1 }
+	return slices.Equal(cells, names) || containsAll(names, cells) && containsAll(cells, names) && slices.ContainsFunc(names, isWord)
+}
+
 // scanSheet visits the header and then each row that is not blank. cells is valid only during the call.
 // Its errors, and those of the visitors, name the line.
 func scanSheet(text string, visitHeader, visitRow func(cells []string) error) (err error) {
@@ -159,6 +170,9 @@ func scanSheet(text string, visitHeader, visitRow func(cells []string) error) (e
 			return errors.New("it has a NUL byte or invalid UTF-8; save the table as UTF-8")
 		case !reader.isFirstCellQuoted && strings.HasPrefix(cells[0], "#"):
 			return errors.New("it starts with #, but a table has no comments; delete the line or its #, or quote the cell if the # is part of a value")
+		case !isHeaderQuoted && strings.HasPrefix(cells[0], "#") && strings.ContainsAny(cells[0], separators+"\"\r\n"):
+			// A spreadsheet quotes such a cell by itself.
+			return errors.New("it starts with #, but a table has no comments; delete the line, or quote the header's names if the # is part of a value")
 		case width == 0:
 			for width, columnCount = len(cells), len(cells); cells[columnCount-1] == ""; {
 				columnCount--
@@ -173,7 +187,7 @@ func scanSheet(text string, visitHeader, visitRow func(cells []string) error) (e
 		case !isHeaderQuoted && mayEncloseRows(cells):
 			return fmt.Errorf(`a quote joins the lines up to line %d, which could be rows of their own; write a lone quote as """", `+
 				"or quote the header's names if a cell has several lines", reader.lineNumber-1)
-		case (columnCount > 1 || !reader.isFirstCellQuoted) && slices.Equal(cells[:columnCount], names):
+		case (columnCount > 1 || !reader.isFirstCellQuoted) && repeatsHeader(cells[:columnCount], names):
 			return errors.New("the row repeats the header, as in two joined tables; delete it, or rename the column")
 		}
 		rowCount++

@@ -94,8 +94,13 @@ func CheckGroupColumn(sheet, name string) error {
 
 var errScanStopped = errors.New("the scan was stopped")
 
+// usesVariable reports whether commands expand name, or read it as in ENVIRON["name"], getenv("name") and printenv name.
+func usesVariable(commands, name string) bool {
+	return regexp.MustCompile(`(\$\{?[#!]?|(?i:env(iron)?(\.get)?)[\[({. ]\\?["']?)` + regexp.QuoteMeta(name) + `\b`).MatchString(commands)
+}
+
 // CheckTitle fails if a valid sheet has one column, and its first row may be the header below a title of one word: that row
-// is a name, and either precedes a URL, or is used as a variable by commands, which never mention the header.
+// is a name, and either precedes a URL, or is used as a variable by commands, which never use the header as one.
 func CheckTitle(sheet, commands string) error {
 	var lines []string
 	addLine := func(cells []string) error {
@@ -104,7 +109,7 @@ func CheckTitle(sheet, commands string) error {
 		} else if len(lines) < 3 {
 			return nil
 		}
-		isUsed := regexp.MustCompile(`\$\{?`+lines[1]+`\b`).MatchString(commands) && !strings.Contains(commands, lines[0])
+		isUsed := usesVariable(commands, lines[1]) && !usesVariable(commands, lines[0])
 		if !isUsed && !strings.HasPrefix(lines[2], URLScheme) {
 			return errScanStopped
 		}

@@ -4,6 +4,7 @@ import io
 import os
 import re
 import sys
+import unicodedata
 from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import asdict, dataclass, field
 from typing import Any, ClassVar, Protocol, runtime_checkable
@@ -85,7 +86,8 @@ def format_table(table: Table) -> str:
     """Return the CSV text of table.
 
     The values of mappings are exact, so they are quoted. A DataFrame has usually been read from a sheet, so its cells
-    are quoted as a spreadsheet quotes them, and the service applies its rules for padding, comments and lone quotes.
+    are quoted as a spreadsheet quotes them, and the service applies its rules for comments and lone quotes.
+    A padded cell that needs no quotes is refused, since the DataFrame does not tell whether the sheet had quoted it.
     """
     lines = _iterate_data_frame(table) if isinstance(table, DataFrame) else _iterate_mappings(table)
     needs_quotes = re.compile(r'[,;\t"\r\n]' if isinstance(table, DataFrame) else "").search
@@ -96,11 +98,21 @@ def format_table(table: Table) -> str:
         # The service skips such a line, as a blank one of a spreadsheet. Its task would be missing.
         if not "".join(cells).strip():
             raise ValueError(f"row {index - 1} of tasks has only empty cells" if index else "tasks has no column names")
+        for cell in cells if index else ():
+            if _is_padded(cell) and not needs_quotes(cell):
+                raise ValueError(
+                    f"row {index - 1} of tasks has the cell {cell!a:.100} with a space or an invisible character at "
+                    'its start or end; strip it, or pass tasks=frame.to_dict("records") to keep it'
+                )
         text.write(",".join('"' + cell.replace('"', '""') + '"' if needs_quotes(cell) else cell for cell in cells))
         text.write("\r\n")
     if index < 1:
         raise ValueError("tasks has no rows")
     return text.getvalue()
+
+
+def _is_padded(cell: str) -> bool:
+    return any(character.isspace() or unicodedata.category(character) == "Cf" for character in cell[:1] + cell[-1:])
 
 
 def _iterate_data_frame(frame: DataFrame) -> Iterator[Iterable[object]]:
