@@ -57,6 +57,7 @@ func TestRollbackIsRefusedWhileItWouldShortenARetention(t *testing.T) {
 	_, err = f.client.BackUpMetadata(f.ctx, later)
 	require.NoError(t, err)
 	f.restoreAllGroups(later)
+	f.restoreAllGroups(later) // The shard has a later epoch now, and no later lock.
 	lock, err := f.client.GetVersionLock(f.ctx, bucketName, "key", "")
 	require.NoError(t, err)
 	require.Equal(t, extended, lock.Retention)
@@ -150,6 +151,8 @@ func TestInterruptedRollbackConfirmsNoWriteUntilEveryNodeHasAnswered(t *testing.
 	_, err := f.client.PutObject(f.ctx, bucketName, "key", []byte("data"), client.PutOptions{})
 	require.ErrorContains(t, err, "admin restore --yes")
 	f.waitForHealth(api.HealthReadOnly, "rollback")
+	_, err = f.client.BackUpMetadata(f.ctx, t.TempDir())
+	require.ErrorContains(t, err, "a rollback has not ended")
 
 	f.StopNode(spareNode)
 	f.waitUntil(func(c *assert.CollectT) {

@@ -9,6 +9,9 @@
 **Fix.** The fence stops all writes to buckets, and its removal needs every metadata node to answer. The control group has no fence, so it is replaced first, and the shards follow once a second replica has its new epoch.
 Rejected by reasoning: a node that discards its installed backup at a start does not cover a pause, and replicas that refuse the new epoch would leave two leaders.
 
+A model tester then showed that any answer is too little: a starting node answers before its shards run, and 2 to 24 writes that followed the ending were undone.
+So each node must report its replica or that it has none, and all replicas of a group must have one epoch. Before the finalization the fix does not apply; see [N924](n924-rollback-before-finalization.md).
+
 **Cost.** After an interrupted rollback, writes get 503 until the operator repeats or ends it. The status says so.
 
-**Test.** `TestInterruptedRollbackConfirmsNoWriteUntilEveryNodeHasAnswered`.
+**Test.** `TestInterruptedRollbackConfirmsNoWriteUntilEveryNodeHasAnswered`, `TestEpochsOfAReturningNodeAreInspected`.

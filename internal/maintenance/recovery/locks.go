@@ -58,7 +58,10 @@ func (s *Service) checkLocks(ctx context.Context, v topology.View, backup *api.B
 			err = fmt.Errorf("%s is not older than the backup and has no leader, so its locks cannot be read; "+
 				"restore it without --accept-data-loss first", topology.FormatGroup(group))
 		} else if err == nil {
-			err = s.findLaterLock(ctx, shardID, buckets, computeSharedIndex(source, backup.Groups[group]))
+			var index uint64
+			if index, err = s.readSharedIndex(ctx, shardID, source, backup); err == nil {
+				err = s.findLaterLock(ctx, shardID, buckets, index)
+			}
 		}
 		if err != nil {
 			return rpc.Errorf(rpc.Conflict, "a rollback must not undo Object Lock: %v", err)
@@ -137,13 +140,36 @@ func (s *Service) planFenceRemoval(ctx context.Context, r *restoration, request 
 			s.describeUndoneBuckets(ctx, r, request, shardID)
 		}
 	}
-	// A node that does not answer may have installed the backup, also if its replicas have since been rebuilt elsewhere.
-	for _, node := range r.ListNodes(clusterpb.Role_ROLE_METADATA) {
-		if len(r.lockFences) > 0 && node.State != clusterpb.NodeState_NODE_STATE_REMOVED && r.Reports[rpc.NodeID(node.Id)] == nil {
-			silentHosts = append(silentHosts, node.Name)
+	for _, group := range r.ListGroups() {
+		if len(r.lockFences) == 0 || slices.Contains(r.groups, group) {
+			continue
+		}
+		names, hasSeveralEpochs := inspectEpochs(r.View, group)
+		if silentHosts = append(silentHosts, names...); hasSeveralEpochs {
+			topology.AppendFormatted(&r.plan.Problems, "a replica of %s has installed the backup, and is replacing the others; repeat the restore",
+				topology.FormatGroup(group))
 		}
 	}
 	return silentHosts
+}
+
+// inspectEpochs names the nodes that have shown neither the epoch of their replica of group nor that they have none. Such a node
+// may have installed the backup, also if its replicas have since been rebuilt elsewhere. One that starts answers before its shards run.
+func inspectEpochs(v topology.View, group consensus.GroupID) (silentHosts []string, hasSeveralEpochs bool) {
+	generations := map[uint64]bool{}
+	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
+		id := rpc.NodeID(node.Id)
+		switch replica := v.Reports[id].FindReplica(uint32(group)); {
+		case node.State == clusterpb.NodeState_NODE_STATE_REMOVED:
+		case replica == nil && slices.Contains(v.Reports[id].GetOnceUnassignedGroups(), uint32(group)):
+		case replica == nil || replica.Failure != "":
+			silentHosts = append(silentHosts, node.Name)
+		case replica.LastIndex > topology.EmptyLogIndex:
+			generation, _ := consensus.SplitTerm(max(replica.Term, replica.LastTerm))
+			generations[generation] = true
+		}
+	}
+	return silentHosts, len(generations) > 1
 }
 
 // describeUndoneBuckets adds a risk to the plan if the shard has objects of a bucket that the map lacks. A rollback replaces
@@ -161,14 +187,27 @@ func (s *Service) describeUndoneBuckets(ctx context.Context, r *restoration, req
 	}
 }
 
-// computeSharedIndex returns an index up to which the backup has all of replica's locks. Indexes of two epochs are
-// not comparable.
-func computeSharedIndex(replica topology.Replica, saved api.BackupGroup) uint64 {
+// readSharedIndex returns an index up to which backup has all of replica's locks. Indexes of two epochs are
+// not comparable, unless the shard's last restore was to this backup.
+func (s *Service) readSharedIndex(ctx context.Context, shardID uint32, replica topology.Replica, backup *api.Backup) (uint64, error) {
+	saved := backup.Groups[cluster.GetShardGroup(shardID)]
 	generation, _ := consensus.SplitTerm(replica.LastTerm)
-	if savedGeneration, _ := consensus.SplitTerm(saved.Term); generation != savedGeneration {
-		return 0
+	if savedGeneration, _ := consensus.SplitTerm(saved.Term); generation == savedGeneration {
+		return saved.Index, nil
 	}
-	return saved.Index
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	defer cancel()
+	state, err := s.objects.Metadata.GetRecoveryState(ctx, shardID)
+	id, _ := parseBackupID(backup.ID) // RestoreBackup has checked it.
+	if err != nil || state.RestoredIndex != saved.Index || state.FindBackup(id).GetIndex() != saved.Index {
+		return 0, err
+	}
+	return saved.Index, nil
+}
+
+// hasRollbackFence reports whether a rollback is running or was interrupted.
+func hasRollbackFence(states []*metadatapb.RecoveryState) bool {
+	return slices.ContainsFunc(states, func(state *metadatapb.RecoveryState) bool { return len(state.LockFences) > 0 })
 }
 
 // findLaterLock fails at the first version whose lock was set after index and is still in force.

@@ -12,6 +12,34 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
+func TestEpochsOfAReturningNodeAreInspected(t *testing.T) {
+	const group, generationShift = 1, 56
+	c := clustertest.New(t, clustertest.Options{ShardCount: 1, StorageNodesPerSite: 1})
+	clusterMap, err := c.ListNodes(clusterpb.Role_ROLE_METADATA)[0].Member.RefreshMap(t.Context())
+	require.NoError(t, err)
+	buildReport := func(generation uint64) *clusterpb.HostReport {
+		return &clusterpb.HostReport{Replicas: []*clusterpb.ReplicaReport{{Group: group, Term: generation<<generationShift | 1, LastIndex: 100}}}
+	}
+	v, nodes := topology.View{Map: clusterMap, Reports: map[rpc.NodeID]*clusterpb.HostReport{}}, clusterMap.ListNodes(clusterpb.Role_ROLE_METADATA)
+	for _, node := range nodes {
+		v.Reports[rpc.NodeID(node.Id)] = buildReport(0)
+	}
+	for name, scenario := range map[string]struct {
+		report                     *clusterpb.HostReport
+		isSilent, hasSeveralEpochs bool
+	}{
+		"down":       {nil, true, false},
+		"starting":   {&clusterpb.HostReport{}, true, false},
+		"unassigned": {&clusterpb.HostReport{OnceUnassignedGroups: []uint32{group}}, false, false},
+		"unchanged":  {buildReport(0), false, false},
+		"installed":  {buildReport(1), false, true},
+	} {
+		v.Reports[rpc.NodeID(nodes[0].Id)] = scenario.report
+		silentHosts, hasSeveralEpochs := inspectEpochs(v, group)
+		require.Equal(t, []bool{scenario.isSilent, scenario.hasSeveralEpochs}, []bool{len(silentHosts) > 0, hasSeveralEpochs}, name)
+	}
+}
+
 // Every node reports a replica of every group, as during moves.
 func TestBackupIsUploadedToAnAssignedReplica(t *testing.T) {
 	c := clustertest.New(t, clustertest.Options{ShardCount: 12, StorageNodesPerSite: 1})

@@ -37,7 +37,7 @@ const (
 func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*api.Backup, error) {
 	id := generateBackupID(invocation.GetAttempt(ctx))
 	ctx = invocation.WithoutAttempt(ctx)
-	states, err := readStates(ctx, s.objects.Metadata)
+	states, err := s.readStatesForBackup(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -57,6 +57,15 @@ func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*ap
 		_ = releaseBackup(context.WithoutCancel(ctx), s.objects.Metadata, id) // Otherwise it expires.
 	}
 	return backup, explainEndedRetention(err)
+}
+
+// readStatesForBackup fails during a rollback, because a finished backup would release the bytes that the rollback needs.
+func (s *Service) readStatesForBackup(ctx context.Context) ([]*metadatapb.RecoveryState, error) {
+	states, err := readStates(ctx, s.objects.Metadata)
+	if err == nil && hasRollbackFence(states) {
+		err = rpc.Errorf(rpc.Conflict, "a rollback has not ended, and needs the bytes of the earlier backup; if it was interrupted, %s", interruptedRollbackAdvice)
+	}
+	return states, err
 }
 
 // computeLimit returns the bytes that backup may retain now.
@@ -176,7 +185,7 @@ func (s *Service) FinishBackup(ctx context.Context, backupID string) error {
 		return err
 	}
 	// Otherwise some shards would release the earlier backup for one that another shard has lost.
-	states, err := readStates(ctx, s.objects.Metadata)
+	states, err := s.readStatesForBackup(ctx)
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -115,7 +116,10 @@ func (s *Service) GetClusterStatus(ctx context.Context) *api.ClusterStatus {
 	}
 	recovery := s.summarizeStates(states)
 	status.Recovery = recovery
-	if slices.ContainsFunc(states, func(state *metadatapb.RecoveryState) bool { return len(state.LockFences) > 0 }) {
+	if hasRollbackFence(states) && format.GetActive() < format.Version5 {
+		addDegradation(status, "a rollback has not ended, and may undo the writes that are still confirmed; if it was interrupted, stop the clients and "+
+			interruptedRollbackAdvice)
+	} else if hasRollbackFence(states) {
 		problem := "a rollback has stopped the writes; if it was interrupted, " + interruptedRollbackAdvice
 		if status.Problems = slices.Insert(status.Problems, 0, problem); status.Health != api.HealthUnavailable {
 			status.Health = api.HealthReadOnly
