@@ -18,6 +18,7 @@ paths:
         - {name: bucket, in: query, required: true, schema: {type: string}}
         - {name: key, in: query, required: true, schema: {type: string}}
         - {name: skip_copies, in: query, schema: {type: boolean}, description: Contact no storage node and list no copy.}
+        - {name: any_copy, in: query, schema: {type: boolean}, description: Wait for no node after the first has confirmed its copy.}
       responses:
         "200":
           description: The object.

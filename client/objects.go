@@ -134,16 +134,22 @@ func parseObjectHeader(key string, header http.Header) (info ObjectInfo, err err
 
 // StatObject returns an object's checksum, version and provenance, and the copies that their nodes confirm.
 func (c *Client) StatObject(ctx context.Context, bucket, key string) (*api.ObjectStatus, error) {
-	return c.statObject(ctx, bucket, key, false)
+	return c.statObject(ctx, bucket, key, url.Values{})
+}
+
+// StatAnyCopy is StatObject, but the gateway waits for no node after the first has confirmed its copy.
+func (c *Client) StatAnyCopy(ctx context.Context, bucket, key string) (*api.ObjectStatus, error) {
+	return c.statObject(ctx, bucket, key, url.Values{"any_copy": {"true"}})
 }
 
 // StatRecord is StatObject without the copies, so it contacts no storage node.
 func (c *Client) StatRecord(ctx context.Context, bucket, key string) (*api.ObjectStatus, error) {
-	return c.statObject(ctx, bucket, key, true)
+	return c.statObject(ctx, bucket, key, url.Values{"skip_copies": {"true"}})
 }
 
-func (c *Client) statObject(ctx context.Context, bucket, key string, skipCopies bool) (*api.ObjectStatus, error) {
-	query := url.Values{"bucket": {bucket}, "key": {key}, "skip_copies": {strconv.FormatBool(skipCopies)}}
+func (c *Client) statObject(ctx context.Context, bucket, key string, query url.Values) (*api.ObjectStatus, error) {
+	query.Set("bucket", bucket)
+	query.Set("key", key)
 	return callAPI[api.ObjectStatus](ctx, c, request{method: http.MethodGet, path: "stat", query: query}, nil)
 }
 

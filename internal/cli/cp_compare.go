@@ -24,7 +24,7 @@ func (c *copier) findDestination(to objectName) (existing client.ObjectInfo, isF
 	if !c.skipIdentical || c.destinationKeys != nil && !c.destinationKeys[to.key] {
 		return existing, false
 	}
-	status, err := c.client.StatObject(c.ctx, to.bucket, to.key)
+	status, err := c.client.StatAnyCopy(c.ctx, to.bucket, to.key)
 	if err != nil {
 		return existing, false
 	}

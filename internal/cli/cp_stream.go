@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +26,21 @@ func (c *copier) uploadPipe(source io.Reader, to objectName) error {
 			return err
 		}
 	}
-	checker, checkEnd := startTruncationCheck(c.ctx)
-	defer checker.Close()
-	options.BeforeCommit = checkEnd
+	// A final newline may be the last byte of a compressed stream, or follow a whole one. A decoder cannot go back, so each case has its own.
+	wholeChecker, checkWhole := startDamageCheck(c.ctx)
+	defer wholeChecker.Close()
+	trimmedChecker, checkTrimmed := startDamageCheck(c.ctx)
+	defer trimmedChecker.Close()
+	checker := io.MultiWriter(wholeChecker, &newlineTrimmer{writer: trimmedChecker})
+	options.BeforeCommit = func() error {
+		damage, err := checkWhole()
+		trimmedDamage, trimmedErr := checkTrimmed()
+		if damage != nil && damage.IsTruncation && trimmedDamage != nil {
+			return fmt.Errorf("the input %s, so its producer has failed, and nothing was stored; "+
+				"to store such bytes on purpose, pipe them to 'mobula put URL -- cat'", damage)
+		}
+		return cmp.Or(err, trimmedErr)
+	}
 	_, err := c.client.UploadStream(c.ctx, to.bucket, to.key, io.TeeReader(source, checker), options)
 	if client.GetErrorCode(err) == "PreconditionFailed" {
 		return errStreamReplacesObject
@@ -34,21 +48,40 @@ func (c *copier) uploadPipe(source io.Reader, to objectName) error {
 	return err
 }
 
-// startTruncationCheck decodes the bytes that are written to checker. checkEnd closes it, and fails if they end inside a compressed stream.
-func startTruncationCheck(ctx context.Context) (checker io.WriteCloser, checkEnd func() error) {
+// startDamageCheck decodes the bytes that are written to checker. checkEnd closes it, and returns the result of inputcheck.Check.
+func startDamageCheck(ctx context.Context) (checker io.WriteCloser, checkEnd func() (*inputcheck.Damage, error)) {
 	reader, writer := io.Pipe()
-	result := make(chan error, 1)
+	var damage *inputcheck.Damage
+	var err error
+	done := make(chan struct{})
 	go func() {
-		damage, err := inputcheck.Check(ctx, reader)
-		if damage != nil && damage.IsTruncation {
-			err = fmt.Errorf("the input %s, so its producer has failed, and nothing was stored; "+
-				"to store such bytes on purpose, pipe them to 'mobula put URL -- cat'", damage)
-		}
+		defer close(done)
+		damage, err = inputcheck.Check(ctx, reader)
 		_, _ = io.Copy(io.Discard, reader) // Check stops at other damage, and at the header of uncompressed data.
-		result <- err
 	}()
-	return writer, func() error {
+	return writer, func() (*inputcheck.Damage, error) {
 		writer.Close()
-		return <-result
+		<-done
+		return damage, err
 	}
+}
+
+// newlineTrimmer passes on all bytes but one final newline.
+type newlineTrimmer struct {
+	writer            io.Writer
+	hasPendingNewline bool
+}
+
+func (t *newlineTrimmer) Write(data []byte) (int, error) {
+	if len(data) == 0 {
+		return 0, nil
+	}
+	var pendingErr error
+	if t.hasPendingNewline {
+		_, pendingErr = io.WriteString(t.writer, "\n")
+	}
+	var content []byte
+	content, t.hasPendingNewline = bytes.CutSuffix(data, []byte("\n"))
+	_, err := t.writer.Write(content)
+	return len(data), cmp.Or(pendingErr, err)
 }

@@ -3,14 +3,17 @@ package cli
 import (
 	"io/fs"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
@@ -51,4 +54,25 @@ func TestSyncReplacesAnObjectWithoutAnIntactCopy(t *testing.T) {
 	}
 	runLine(t, line)
 	require.True(t, maps.Equal(files, loadTree(t, "s3://runs")))
+}
+
+func TestSyncWaitsForOnlyOneCopy(t *testing.T) {
+	cluster := startCluster(t, nodetest.Options{StorageNodesPerSite: 1})
+	files := map[string]string{"inline": "i", "stored": strings.Repeat("s", 100_000)}
+	line := "sync " + writeTree(t, files) + " s3://runs/"
+	requireSuccess(t, "mb", "s3://runs")
+	runLine(t, line)
+	cluster.Links.SetRoundTrip(100 * time.Millisecond)
+	direct := newDirectClient(t, cluster.EastURL, cluster.AccessKey, cluster.SecretKey)
+	for key := range files {
+		require.Eventually(t, func() bool {
+			all, allErr := direct.StatObject(t.Context(), "runs", key)
+			first, firstErr := direct.StatAnyCopy(t.Context(), "runs", key)
+			return allErr == nil && firstErr == nil && len(all.Copies) == 2 && len(first.Copies) == 1
+		}, clustertest.Timeout, time.Millisecond, key)
+	}
+	interceptRequests(t, cluster, func(request *http.Request) bool {
+		return request.URL.Query().Has("list-type") || request.URL.Query().Has("any_copy")
+	})
+	runLine(t, line)
 }

@@ -57,12 +57,14 @@ func TestPipeThatEndsInsideACompressedStreamStoresNothing(t *testing.T) {
 		require.NoError(t, writer.Close())
 		intact, truncated := buffer.String(), buffer.String()[:buffer.Len()-100]
 		for _, url := range []string{"s3://runs/a", "s3://runs/new"} {
-			_, stderr := runCommand(t, exitFailure, truncated, "cp", "--overwrite", "-", url)
-			require.Contains(t, stderr, "nothing was stored")
+			for _, content := range []string{truncated, truncated + "\n"} {
+				_, stderr := runCommand(t, exitFailure, content, "cp", "--overwrite", "-", url)
+				require.Contains(t, stderr, "nothing was stored")
+			}
 		}
 		require.Equal(t, "a\n", requireSuccess(t, "cat", "s3://runs/a"))
 		requireFailure(t, exitFailure, "stat", "s3://runs/new")
-		for _, content := range []string{intact, intact + intact, intact + "trailing text", intact[:20] + "damage" + intact[26:], "", intact[:1], intact[1:]} {
+		for _, content := range []string{intact, intact + intact, intact + "trailing text", intact + "\n", intact[:20] + "damage" + intact[26:], "", intact[:1], intact[1:]} {
 			putObject(t, "s3://runs/b", content)
 		}
 		runCommand(t, exitSuccess, truncated, "put", "s3://runs/b", "--", "cat")

@@ -97,10 +97,22 @@ func (r *objectReader) Close() error {
 
 // ListConfirmedCopies returns the nodes that confirm that they hold their copy of object.
 func (s *Service) ListConfirmedCopies(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object) []*clusterpb.Node {
+	return s.confirmCopies(ctx, bucket, object, func() {})
+}
+
+// ListFirstConfirmedCopies is ListConfirmedCopies, but waits for no node after the first confirmation.
+func (s *Service) ListFirstConfirmedCopies(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object) []*clusterpb.Node {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return s.confirmCopies(ctx, bucket, object, cancel)
+}
+
+// confirmCopies calls onConfirmed concurrently, for each copy as its node answers.
+func (s *Service) confirmCopies(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object, onConfirmed func()) []*clusterpb.Node {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	if object.Blob.IsInline() {
-		return s.listInlineHolders(ctx, bucket, object)
+		return s.listInlineHolders(ctx, bucket, object, onConfirmed)
 	}
 	nodes := make([]*clusterpb.Node, len(object.Blob.Copies))
 	var group sync.WaitGroup
@@ -108,7 +120,9 @@ func (s *Service) ListConfirmedCopies(ctx context.Context, bucket *clusterpb.Buc
 		group.Go(func() {
 			results, err := s.Blobs.CheckCopies(ctx, rpc.NodeID(stored.Node), []*blobpb.WriteID{stored.Id}, false)
 			if err == nil && results[0] == nil {
-				nodes[index] = s.Member.GetMap().GetNode(rpc.NodeID(stored.Node))
+				if nodes[index] = s.Member.GetMap().GetNode(rpc.NodeID(stored.Node)); nodes[index] != nil {
+					onConfirmed()
+				}
 			}
 		})
 	}

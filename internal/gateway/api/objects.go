@@ -20,6 +20,12 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	listCopies := h.objects.ListConfirmedCopies
+	if needsOneCopy, err := c.parseBoolean("any_copy"); err != nil {
+		return nil, err
+	} else if needsOneCopy {
+		listCopies = h.objects.ListFirstConfirmedCopies
+	}
 	bucket, err := h.objects.ResolveBucket(c.Context(), bucketName)
 	if err != nil {
 		return nil, err
@@ -51,7 +57,7 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 		}
 	}
 	if !skipCopies {
-		for _, node := range h.objects.ListConfirmedCopies(c.Context(), bucket, record) {
+		for _, node := range listCopies(c.Context(), bucket, record) {
 			status.Copies = append(status.Copies, api.Copy{Site: node.Site, Node: node.Name})
 		}
 	}
