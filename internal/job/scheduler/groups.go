@@ -32,7 +32,9 @@ type taskGroup struct {
 	// variables are those that all members share.
 	variables                   []string
 	succeededCount, failedCount int
-	membersSize                 int
+	// unexcusedCount counts the failed members that --allow-partial does not excuse.
+	unexcusedCount int
+	membersSize    int
 }
 
 // stageGroups has the groups of one stage, in the order of their first members.
@@ -40,26 +42,26 @@ type stageGroups struct {
 	*runner
 	stage         uint32
 	upstreamCount int64
-	// allowsPartial is false after a failed reduce task, which --allow-partial does not excuse.
-	allowsPartial bool
-	grouping      jobplan.Grouping
-	groups        []taskGroup
-	indexByValue  map[string]int
+	// wasOmitted has the result of addGroupTasks for the previous stage.
+	wasOmitted   map[string]bool
+	grouping     jobplan.Grouping
+	groups       []taskGroup
+	indexByValue map[string]int
 }
 
-// addGroupTasks adds the stage's tasks without a row. It returns how many groups have no successful member, if the job
-// allows that. upstreamFailure is as in addReduceTasks, but fails only the groups with a failed member.
+// addGroupTasks adds the stage's tasks without a row. It returns the values of the groups whose members have all failed
+// and are excused. --allow-partial excuses a failed input and such a group, but no other reduce task.
 func (r *runner) addGroupTasks(
-	stage uint32, finished rowKeySet, upstream stageCounts, upstreamFailure *jobpb.Failure,
-) (omittedCount int64, err error) {
+	stage uint32, finished rowKeySet, upstream stageCounts, wasOmitted map[string]bool,
+) (isOmitted map[string]bool, err error) {
 	plan := r.initial.Plan
 	s := &stageGroups{runner: r, stage: stage, upstreamCount: upstream.succeeded + upstream.failed}
-	s.allowsPartial = plan.AllowPartial && upstreamFailure == nil
+	s.wasOmitted, isOmitted = wasOmitted, map[string]bool{}
 	if s.grouping, err = jobplan.NewGrouping(plan.Stages[stage]); err != nil {
-		return 0, err
+		return nil, err
 	}
 	if err := r.retryTransient(s.listGroups); err != nil {
-		return 0, err
+		return nil, err
 	}
 	r.post(func() {
 		counts := map[uint32]int64{stage: int64(len(s.groups))}
@@ -69,8 +71,8 @@ func (r *runner) addGroupTasks(
 	numbering := jobplan.NewTaskNumbering(r.objects.Metadata, plan, 0, 1)
 	batch, batchSize := map[string]*jobpb.Task{}, 0
 	for index, group := range s.groups {
-		if group.succeededCount == 0 && s.allowsPartial {
-			omittedCount++
+		if group.succeededCount == 0 && group.unexcusedCount == 0 {
+			isOmitted[group.value] = true
 		}
 		task := s.newTask(index)
 		if numbering.NumberTask(task); !finished.hasKey(jobplan.GetRowKey(plan, task)) {
@@ -78,12 +80,12 @@ func (r *runner) addGroupTasks(
 		}
 		if batchSize >= maxGroupBatchSize || index == len(s.groups)-1 {
 			if err := s.addBatch(batch); err != nil {
-				return 0, err
+				return nil, err
 			}
 			batch, batchSize = map[string]*jobpb.Task{}, 0
 		}
 	}
-	return omittedCount, nil
+	return isOmitted, nil
 }
 
 func (s *stageGroups) newTask(index int) *jobpb.Task {
@@ -96,10 +98,10 @@ func (s *stageGroups) newTask(index int) *jobpb.Task {
 	case group.succeededCount == 0:
 		task.Failure = jobplan.NewFailure(api.UpstreamFailed,
 			"not run, because all %d tasks of the group failed", group.failedCount)
-	case group.failedCount > 0 && !s.allowsPartial && s.stage > 1:
+	case group.unexcusedCount > 0 && s.stage > 1:
 		task.Failure = jobplan.NewFailure(api.UpstreamFailed,
-			"not run, because %d of the group's reduce tasks failed", group.failedCount)
-	case group.failedCount > 0 && !s.allowsPartial:
+			"not run, because %d of the group's reduce tasks failed", group.unexcusedCount)
+	case group.unexcusedCount > 0:
 		task.Failure = jobplan.NewFailure(api.UpstreamFailed,
 			"not run, because %d of the group's tasks failed; --allow-partial reduces over the others", group.failedCount)
 	}
@@ -108,7 +110,7 @@ func (s *stageGroups) newTask(index int) *jobpb.Task {
 
 // scanMembers visits the previous stage's rows that belong to a group.
 func (s *stageGroups) scanMembers(
-	visit func(value string, row *metadatapb.TaskResult, variables []string) error,
+	visit func(value string, row *metadatapb.TaskResult, result *jobpb.Result) error,
 ) error {
 	plan, rowCount := s.initial.Plan, int64(0)
 	visitRow := func(row *metadatapb.TaskResult) error {
@@ -120,7 +122,7 @@ func (s *stageGroups) scanMembers(
 			row.Body = nil
 		}
 		if value, isFound := s.grouping.FindGroup(row.Task, result.Row); isFound {
-			return visit(value, row, result.Row.GetVariables())
+			return visit(value, row, result)
 		} else if s.stage > 1 || !row.Failed {
 			return fmt.Errorf("%w: phase %d groups by %s, but the tasks of the earlier group %.200q differ in it",
 				table.ErrUnusable, plan.Stages[s.stage].FirstPhase, plan.Stages[s.stage].GroupVariable, result.GetGroup())
@@ -143,7 +145,8 @@ func (s *stageGroups) scanMembers(
 
 func (s *stageGroups) listGroups() error {
 	s.groups, s.indexByValue = nil, map[string]int{}
-	return s.scanMembers(func(value string, row *metadatapb.TaskResult, variables []string) error {
+	return s.scanMembers(func(value string, row *metadatapb.TaskResult, result *jobpb.Result) error {
+		variables := result.Row.GetVariables()
 		index, isKnown := s.indexByValue[value]
 		if !isKnown {
 			value, index = strings.Clone(value), len(s.groups)
@@ -153,6 +156,9 @@ func (s *stageGroups) listGroups() error {
 		group := &s.groups[index]
 		if group.variables = jobplan.KeepSharedVariables(group.variables, variables); row.Failed {
 			group.failedCount++
+			if isExcused := s.stage == 1 && s.initial.Plan.AllowPartial || s.wasOmitted[result.GetGroup()]; !isExcused {
+				group.unexcusedCount++
+			}
 		} else {
 			group.succeededCount, group.membersSize = group.succeededCount+1, group.membersSize+row.SizeVT()
 		}
@@ -166,7 +172,7 @@ func (s *stageGroups) addBatch(batch map[string]*jobpb.Task) error {
 		for _, task := range batch {
 			task.Group.Members = nil
 		}
-		return s.scanMembers(func(value string, row *metadatapb.TaskResult, _ []string) error {
+		return s.scanMembers(func(value string, row *metadatapb.TaskResult, _ *jobpb.Result) error {
 			task := batch[value]
 			if task == nil || task.Failure != nil || row.Failed || s.groups[task.Reducer].membersSize > maxMembersSize {
 				return nil

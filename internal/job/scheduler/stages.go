@@ -143,6 +143,8 @@ func (r *runner) runStages() error {
 	plan := r.initial.Plan
 	counts := make([]stageCounts, len(plan.Stages))
 	var upstreamFailure *jobpb.Failure
+	// isOmitted has the stage's failed groups that keep no later phase from running.
+	var isOmitted map[string]bool
 	for stage := range uint32(len(plan.Stages)) {
 		finished, err := r.beginStage(stage)
 		if errors.Is(err, errOldSplitResult) || errors.Is(err, publish.ErrUnpublishable) {
@@ -154,14 +156,13 @@ func (r *runner) runStages() error {
 		if stage > 0 {
 			r.upstreamCounts.Store(new(counts[:stage]))
 		}
-		// omittedCount counts the failed groups that keep no later phase from running.
-		var omittedCount int64
 		switch {
 		case stage == 0:
 			err = r.addInputTasks(finished)
 		case jobplan.HasGroups(plan, stage):
-			omittedCount, err = r.addGroupTasks(stage, finished, counts[stage-1], upstreamFailure)
+			isOmitted, err = r.addGroupTasks(stage, finished, counts[stage-1], isOmitted)
 		default:
+			isOmitted = nil
 			r.addReduceTasks(stage, finished, counts[stage-1], upstreamFailure)
 		}
 		if errors.Is(err, table.ErrUnusable) {
@@ -189,7 +190,7 @@ func (r *runner) runStages() error {
 				return err
 			}
 		}
-		switch failedCount := counts[stage].failed - omittedCount; {
+		switch failedCount := counts[stage].failed - int64(len(isOmitted)); {
 		case failedCount == 0 || upstreamFailure != nil:
 		case stage > 0:
 			upstreamFailure = jobplan.NewFailure(api.UpstreamFailed, "%d reduce tasks of phase %d failed", failedCount, plan.Stages[stage].FirstPhase)
