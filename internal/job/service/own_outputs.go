@@ -175,11 +175,22 @@ func (s *Service) repeatsWriter(
 	outputs[0].Object.Key = key
 	description, _ := outputs[0].Object.DescribeInput()
 	source, _ := parseLocation(jobplan.FormatInput(description, false))
-	if !slices.ContainsFunc(plan.Buckets, func(bucket *clusterpb.Bucket) bool { return bucket.Name == source.Bucket }) {
+	if !resolved.selectsInput(source) {
 		return false, nil
 	}
 	named := jobplan.NewNamedKey(plan, jobplan.FindBucketID(plan, source.Bucket), source.Key)
 	named.MayBeUnpinned = true
 	sources, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, named)
 	return err == nil && sources[0].Object != nil, err
+}
+
+// selectsInput reports whether an INPUT argument covers location. The snapshot also pins assets and sidecars.
+func (r *resolvedSpec) selectsInput(location jobplan.Location) bool {
+	matchesKey := func(selector input) bool {
+		return selector.Bucket == location.Bucket && selector.selection.Matches(location.Key)
+	}
+	namesKey := func(named *metadatapb.NamedKey) bool {
+		return !named.LookupOnly && named.Key == location.Key && jobplan.GetBucket(r.plan, named.Bucket.GetId()).GetName() == location.Bucket
+	}
+	return slices.ContainsFunc(r.selectors, matchesKey) || slices.ContainsFunc(r.snapshot.Keys, namesKey)
 }

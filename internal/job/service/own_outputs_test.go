@@ -36,5 +36,8 @@ func TestJobWithOtherArgumentsDoesNotReadItsOwnOutputs(t *testing.T) {
 		require.ErrorContains(t, err, "the same commands", c.second)
 		_, err = f.jobs.DryRunJob(t.Context(), f.user, setInputs("in/out/", "more/"))
 		require.NoError(t, err, "the next round of an iteration")
+		spec.Assets = []api.Asset{{URL: f.getURL("in/000")}}
+		_, err = f.jobs.DryRunJob(t.Context(), f.user, &spec)
+		require.NoError(t, err, "an asset is no input")
 	}
 }
