@@ -34,6 +34,7 @@ after some tasks could be finished only by deleting their earlier files by hand,
 | A removed job's rows and reducers are not covered | A provenance has neither the occurrence nor the inputs. |
 
 The chain is cut, for stale files of the same task only, where a job has other maps than its parent and no `--overwrite`. That is another step, whose user has not asked to replace anything.
+A connected job with the same maps counts across such a cut ([N903](bugs/n903-failed-edit-hid-earlier-files.md)).
 
 **Cost.** Every job with `--reuse` and `--publish` now lists its prefix after each stage, and reads the record of each key that it has not written. Before, only those with `--overwrite` or a table did.
 I have not timed that on a prefix with millions of other keys.

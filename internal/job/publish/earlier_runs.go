@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync"
 
@@ -25,10 +26,23 @@ type earlierRun struct {
 	isPredecessor bool
 	// isAncestor means that it is in this job's chain of reused and retried jobs.
 	isAncestor bool
-	// isRelated means that its own chain meets that one. isRevision means that they also meet without another step between.
+	// isRelated means that its own chain meets that one. isRevision means that they also have the same maps, or meet
+	// without another step between.
 	isRelated, isRevision bool
+	// hasSameCommands means that its commands in the current stage are this job's.
+	hasSameCommands bool
 	// These two describe its successful tasks of stage 0, and are set after that stage. A removed job has neither.
-	hasOnlyCurrentInputs, hasDeletedInput bool
+	// hasDeletedInput is indexed by the current stage's group.
+	hasOnlyCurrentInputs bool
+	hasDeletedInput      map[string]bool
+}
+
+// isRemovedWithSameArguments reports whether the run is the tombstone of an ancestor with the INPUT arguments of plan.
+// Its inputs are then unknown, but a group that plan lacks must have lost them.
+func (r *earlierRun) isRemovedWithSameArguments(plan *jobpb.Plan) bool {
+	// The last digest is that of the arguments with --publish.
+	digests := plan.DestinationDigests
+	return r.isAncestor && len(r.plan.Stages) == 0 && len(digests) > 0 && slices.Contains(r.plan.DestinationDigests, digests[len(digests)-1])
 }
 
 // hasKnownPrefix is false for the tombstone of a job without a prefix, and for any tombstone from before format version 4.
@@ -50,7 +64,7 @@ func (p *Publisher) listEarlierRuns(ctx context.Context, current *currentFiles) 
 	}
 	err = p.retry(func() (err error) {
 		runs = map[string]*earlierRun{}
-		if err := p.addWriters(ctx, runs, writerIDs); err != nil {
+		if err := p.addWriters(ctx, current.stage, runs, writerIDs); err != nil {
 			return err
 		}
 		predecessors, err := p.listPredecessors(ctx)
@@ -85,7 +99,7 @@ func (p *Publisher) listOtherWriters(ctx context.Context, current *currentFiles)
 	return writerIDs, err
 }
 
-func (p *Publisher) addWriters(ctx context.Context, runs map[string]*earlierRun, writerIDs map[string]bool) error {
+func (p *Publisher) addWriters(ctx context.Context, stage uint32, runs map[string]*earlierRun, writerIDs map[string]bool) error {
 	if len(writerIDs) == 0 {
 		return nil
 	}
@@ -105,9 +119,12 @@ func (p *Publisher) addWriters(ctx context.Context, runs map[string]*earlierRun,
 			return err
 		}
 		run := cmp.Or(runs[id], &earlierRun{})
-		run.plan, run.isRelated, run.isRevision = chain.plan, chain.rootID == own.rootID, chain.stepID == own.stepID
+		hasSameMaps := jobplan.IsSameAnalysis(chain.plan, p.plan, 0)
+		run.plan, run.isRelated = chain.plan, chain.rootID == own.rootID
+		run.isRevision = chain.stepID == own.stepID || run.isRelated && hasSameMaps
+		run.hasSameCommands = chain.hasSameCommands(p.plan, stage)
 		runs[id] = run
-		if !p.mayHaveSamePrefix(run.plan) || !run.isRelated && !jobplan.IsSameAnalysis(run.plan, p.plan, 0) {
+		if !p.mayHaveSamePrefix(run.plan) || !run.isRelated && !hasSameMaps {
 			delete(runs, id)
 		}
 	}
@@ -126,6 +143,19 @@ type reuseChain struct {
 	plan *jobpb.Plan
 	// rootID is the first job. stepID is the last one that has other maps than its parent and no --overwrite, or the first.
 	rootID, stepID string
+	// provenanceCommands are those of all phases of a tombstone.
+	provenanceCommands []string
+}
+
+// hasSameCommands reports whether the chain's last job has the commands of plan in the stage. A tombstone has no
+// stages, so its phases with the same indexes count.
+func (c *reuseChain) hasSameCommands(plan *jobpb.Plan, stage uint32) bool {
+	own := plan.Stages[stage]
+	if stages := c.plan.GetStages(); int(stage) < len(stages) {
+		return slices.Equal(stages[stage].Commands, own.Commands)
+	}
+	end := int(own.FirstPhase) + len(own.Commands)
+	return end <= len(c.provenanceCommands) && slices.Equal(c.provenanceCommands[own.FirstPhase:end], own.Commands)
 }
 
 // findChain adds job id and its ancestors to chains.
@@ -134,7 +164,7 @@ func (p *Publisher) findChain(ctx context.Context, id string, chains map[string]
 		return chain, nil
 	}
 	record, err := p.findRecord(ctx, id)
-	chain := &reuseChain{record.GetPlan(), id, id}
+	chain := &reuseChain{record.GetPlan(), id, id, record.GetProvenanceCommands()}
 	chains[id] = chain
 	parentID := cmp.Or(record.GetRetryOfId(), chain.plan.GetReusedJobId())
 	if parentID == "" {
@@ -156,12 +186,18 @@ func (p *Publisher) compareInputs(ctx context.Context, current *currentFiles, ru
 	if len(run.plan.Stages) == 0 {
 		return nil
 	}
+	grouping, err := jobplan.NewGrouping(p.plan.Stages[current.stage])
+	if err != nil {
+		return err
+	}
 	lacksInput := false
-	err := p.visitResults(ctx, run.plan, 0, func(publications []*Publication, _ bool) (err error) {
+	run.hasDeletedInput = map[string]bool{}
+	err = p.visitResults(ctx, run.plan, 0, func(publications []*Publication, _ bool) (err error) {
 		for _, publication := range publications {
 			if !current.hasSucceeded[0][publication.getTaskKey()] {
-				if lacksInput = true; err == nil && !run.hasDeletedInput && jobplan.HasGroups(p.plan, current.stage) {
-					run.hasDeletedInput, err = p.isInputDeleted(ctx, publication.getTaskName())
+				group, hasGroup := grouping.FindGroup(publication.rowKey, publication.row)
+				if lacksInput = true; err == nil && hasGroup && !run.hasDeletedInput[group] {
+					run.hasDeletedInput[group], err = p.isInputDeleted(ctx, publication.getTaskName())
 				}
 			}
 		}

@@ -56,7 +56,7 @@ func (p *Publisher) isReplaced(current *currentFiles, file *earlierFile, writer 
 	case writer == nil || !file.hasSucceededAgain(current):
 		return false
 	case writer.isPredecessor && file.run.isPredecessor:
-		return !file.stored.Attributes.Provenance.IsShared && (file.isTaskExact || !current.hasFailure)
+		return !file.stored.Attributes.Provenance.IsShared && (current.stage == 0 && file.isTaskExact || !current.hasFailure)
 	case !p.plan.Overwrites || !file.isTaskExact || !writer.isAncestor || !file.run.isAncestor:
 		return false
 	case !jobplan.IsSameAnalysis(writer.plan, p.plan, current.stage):

@@ -35,14 +35,17 @@ func (p *Publisher) isStale(ctx context.Context, current *currentFiles, file *ea
 	run, stage := file.run, current.stage
 	hasSameTasks := stage == 0 || !run.hasKnownPrefix() || jobplan.HasSameStage(run.plan, p.plan, stage)
 	switch {
-	case file.hasSucceededAgain(current) && (file.isTaskExact || stage > 0 || !run.isRelated):
-		return hasSameTasks && (run.isRevision || p.plan.Overwrites && jobplan.IsSameAnalysis(run.plan, p.plan, stage)), nil
+	case !hasSameTasks && run.hasSameCommands && !jobplan.HasSameGrouping(run.plan, p.plan, stage):
+		// The same commands have divided the same data into other tasks.
+		return run.isRevision, nil
+	case file.hasSucceededAgain(current):
+		return (hasSameTasks || run.hasSameCommands) && (run.isRevision || p.plan.Overwrites && jobplan.IsSameAnalysis(run.plan, p.plan, stage)), nil
 	case !run.isRelated || !hasSameTasks && !jobplan.HasSameGrouping(run.plan, p.plan, stage):
 		return false, nil
 	case p.plan.Table != nil:
 		return true, nil
 	case stage > 0:
-		return run.hasDeletedInput, nil
+		return run.hasDeletedInput[file.taskKey] || run.isRemovedWithSameArguments(p.plan), nil
 	}
 	return p.isInputDeleted(ctx, file.stored.Attributes.Provenance.InputUrl)
 }

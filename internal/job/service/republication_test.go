@@ -289,6 +289,7 @@ func TestReuseNamesTheFilesOfAReducerThatMayHaveHadMoreInputs(t *testing.T) {
 	t.Parallel()
 	running := startCluster(t, 1)
 	const writeNames = `for name in $(cat); do echo 1 >"$MOBULA_OUTPUT_DIR/$name"; done`
+	expectedNames := map[string]string{"": "a1 a2 b1 second", "in/(.)": "a1 a2 b1 seconda secondb"}
 	for pattern, staleNames := range map[string][]string{"": {"a1", "b1"}, "in/(.)": {"a1"}} {
 		f := newFixture(t, running)
 		spec := f.newPublishingSpec(mapPhase("cat"), api.Phase{Type: api.Reduce, Command: writeNames, GroupByKey: pattern})
@@ -310,7 +311,7 @@ func TestReuseNamesTheFilesOfAReducerThatMayHaveHadMoreInputs(t *testing.T) {
 			f.removeToTombstone(id)
 		}
 		f.requireStaleFiles(spec, staleNames...)
-		require.Contains(t, f.listPublishedNames(), "a1 a2 b1 second")
+		require.Equal(t, expectedNames[pattern], f.listPublishedNames())
 	}
 }
 

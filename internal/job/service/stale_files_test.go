@@ -1,0 +1,178 @@
+package service_test
+
+import (
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+const (
+	writeGroupFile = `: >"$MOBULA_OUTPUT_DIR/$MOBULA_GROUP"`
+	writeLineFiles = `for name in $(uniq); do : >"$MOBULA_OUTPUT_DIR/$name"; done`
+)
+
+func TestRetryKeepsAReducersFileOfAFailedInput(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putObjects(map[string]string{"in/a": "a\n", "in/b": "b\n"})
+	f.openGate()
+	// The cancellation deletes the stored outputs, so the retry runs both maps again. That of b then fails.
+	command := `read name; [ $name = a ] || [ -e ` + f.gatePath + ` ] || exit 1; for i in {1..1000}; do echo $name; done`
+	spec := f.newPublishingSpec(mapPhase(command), reducePhase(writeLineFiles, 1), reducePhase("sleep 1000", 1))
+	spec.AllowPartial = true
+	isInLastPhase := func(status *api.JobStatus) bool { return status.CurrentPhase == 2 }
+	id := f.submitJob(spec)
+	f.waitForStatus(id, isInLastPhase)
+	require.NoError(t, f.jobs.CancelJob(t.Context(), f.user, id))
+	f.waitForEnd(id, api.JobCancelled)
+	f.waitUntil("the intermediate outputs are deleted", func() bool { return !f.hasIntermediates(id) })
+	require.NoError(t, os.Remove(f.gatePath))
+	require.EqualValues(t, 1, f.waitForStatus(f.retryJob(id, api.Limits{}), isInLastPhase).FailedCount)
+	require.Equal(t, "a b", f.listPublishedNames())
+}
+
+// runFirstJob returns a copy of spec that reuses its successful run.
+func (f *fixture) runFirstJob(spec api.JobSpec) api.JobSpec {
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	spec.Reuse = status.ID
+	return spec
+}
+
+func (f *fixture) newGroupSpec() api.JobSpec {
+	f.putObjects(map[string]string{"in/a1": "a1\n", "in/a2": "a2\n", "in/b1": "b1\n"})
+	spec := f.newPublishingSpec(mapPhase("cat"), api.Phase{Type: api.Reduce, Command: writeGroupFile, GroupByKey: "in/(.)"})
+	spec.Overwrite = true
+	return spec
+}
+
+func (f *fixture) deleteKey(key string) {
+	require.NoError(f, f.objects.DeleteObject(f.Context(), f.bucket, key, nil))
+}
+
+func TestReuseNamesExactlyTheStaleFiles(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, 1)
+	for name, runCase := range map[string]func(*fixture){
+		"another grouping": func(f *fixture) {
+			spec := f.runFirstJob(f.newGroupSpec())
+			firstID := spec.Reuse
+			spec.Phases[1].GroupByKey = "in/(..)"
+			spec.Reuse = f.requireStaleFiles(spec, "a", "b")
+			f.removeToTombstone(firstID)
+			f.requireStaleFiles(spec, "a", "b")
+		},
+		"fewer reducers": func(f *fixture) {
+			spec := f.newGroupSpec()
+			spec.Phases[1] = reducePhase(`mktemp "$MOBULA_OUTPUT_DIR/XXXXXXXX"`, 3)
+			spec = f.runFirstJob(spec)
+			names := f.listKeys(f.bucket, "published/")
+			spec.Phases[1].ReducerCount = 2
+			message := f.runToError(spec).Error
+			for _, name := range names {
+				require.Contains(f, message, name)
+			}
+		},
+		"another map": func(f *fixture) {
+			spec := f.newGroupSpec()
+			spec.Phases[1].Command = writeLineFiles
+			spec = f.runFirstJob(spec)
+			spec.Phases, spec.Inputs = []api.Phase{spec.Phases[0], mapPhase("tr a A"), spec.Phases[1]}, []string{f.getURL("in/a*")}
+			f.requireStaleFiles(spec, "a1", "a2")
+		},
+		"a removed job's group": func(f *fixture) {
+			spec := f.runFirstJob(f.newGroupSpec())
+			firstID := spec.Reuse
+			f.deleteKey("in/b1")
+			spec.Reuse = f.requireStaleFiles(spec, "b")
+			f.removeToTombstone(firstID)
+			f.requireStaleFiles(spec, "b")
+		},
+		"a deleted input of another group": func(f *fixture) {
+			spec := f.runFirstJob(f.newGroupSpec())
+			f.deleteKey("in/a2")
+			spec.Inputs = []string{f.getURL("in/a1")}
+			f.runToEnd(spec, api.JobSucceeded)
+		},
+		"after a failed edit": func(f *fixture) {
+			f.putObjects(map[string]string{"in/a": "old\n"})
+			spec := f.runFirstJob(f.newPublishingSpec(mapPhase(writeLineFiles)))
+			spec.Phases[0].Command = "false"
+			failed, _ := f.runToEnd(spec, api.JobFailed)
+			f.putObjects(map[string]string{"in/a": "new\n"})
+			spec.Phases[0].Command, spec.Reuse = writeLineFiles, failed.ID
+			f.requireStaleFiles(spec, "old")
+		},
+		"a removed step of a sheet": func(f *fixture) {
+			spec := f.newTableSpec("sample\na\n", mapPhase(`: >"$MOBULA_OUTPUT_DIR/$sample.data"`))
+			spec.Publish = f.getURL("published/")
+			spec = f.runFirstJob(spec)
+			firstID := spec.Reuse
+			spec.Phases[0].Command = `: >"$MOBULA_OUTPUT_DIR/$sample.stats"`
+			spec = f.runFirstJob(spec)
+			f.removeToTombstone(firstID)
+			f.runToEnd(spec, api.JobSucceeded)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runCase(newFixture(t, running))
+		})
+	}
+}
+
+func TestFailedReduceTaskStopsOnlyItsOwnGroup(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	spec := f.newTableSpec("sample,family\na,first\nb,first\nc,second\nd,second\n", mapPhase("[ $sample != b ]"),
+		api.Phase{Type: api.Reduce, Command: "[ $sample != c ]", GroupBy: "sample"},
+		api.Phase{Type: api.Reduce, Command: writeGroupFile, GroupBy: "family"})
+	spec.Publish, spec.AllowPartial = f.getURL("published/"), true
+	f.runToEnd(spec, api.JobFailed)
+	require.Equal(t, "first", f.listPublishedNames())
+}
+
+func (f *fixture) hasSucceeded(spec api.JobSpec) bool {
+	return f.waitForStatus(f.submitJob(spec), func(status *api.JobStatus) bool { return status.State.IsFinal() }).State == api.JobSucceeded
+}
+
+func TestKnownBugIndexOfASheetJobOutlastsItsData(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a.dat": "old"})
+	index := f.newTableSpec("data\n@in/a.dat\n", mapPhase(`: >"$MOBULA_OUTPUT_DIR/a.dat.bai"`))
+	index.Publish = f.getURL("in/")
+	f.runToEnd(index, api.JobSucceeded)
+	f.putObjects(map[string]string{"in/a.dat": "new"})
+	spec := f.newSpec(mapPhase("true"))
+	spec.Inputs, spec.Sidecars = []string{f.getURL("in/a.dat")}, []string{".bai"}
+	testenv.ExpectBugIf(t, "N907", f.hasSucceeded(spec), "a task has read new data with the old index")
+}
+
+func TestKnownBugReducersFilesOutlastTheirRun(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, 1)
+	t.Run("a removed job with other arguments", func(t *testing.T) {
+		t.Parallel()
+		f := newFixture(t, running)
+		spec := f.runFirstJob(f.newGroupSpec())
+		firstID := spec.Reuse
+		spec.Inputs = []string{f.getURL("in/a*")}
+		spec = f.runFirstJob(spec)
+		f.removeToTombstone(firstID)
+		f.deleteKey("in/b1")
+		testenv.ExpectBugIf(t, "N908", f.hasSucceeded(spec), "a job has succeeded beside the file of a deleted input's group")
+	})
+	t.Run("an inserted reduce phase", func(t *testing.T) {
+		t.Parallel()
+		f := newFixture(t, running)
+		spec := f.newGroupSpec()
+		spec.Phases[1] = reducePhase(writeLineFiles, 1)
+		spec = f.runFirstJob(spec)
+		spec.Phases = []api.Phase{spec.Phases[0], reducePhase("tr a A", 1), spec.Phases[1]}
+		testenv.ExpectBugIf(t, "N908", f.hasSucceeded(spec), "a job has succeeded beside the earlier files of its reduce command")
+	})
+}

@@ -1,0 +1,11 @@
+# N902: a removed job's group file was counted twice
+
+**Found by** a model tester of the fixes to publication and reuse.
+
+**Symptom.** After `job rm` of its writer, the file of a renamed input's group no longer failed the next job.
+
+**Cause.** A tombstone has no results, so no input of it was found deleted.
+
+**Fix.** If a removed ancestor had the same INPUT arguments, a group that this job lacks has lost its inputs. With other arguments it may only be unselected, so its file stands, which is N908. No cost.
+
+**Test.** `TestReuseNamesExactlyTheStaleFiles`.
