@@ -38,3 +38,4 @@ The 84% are free hedges, while the estimate of the usual latency still rises fro
 
 **Not measured:** K24, whose scripts need 20 idle cores, and the peak write rate. A write takes two more mutexes.
 A path whose latency exceeds 1 s at any load leaves each writer 1 MiB at a time.
+On starved CPUs, a model tester's bursts of 128 PUTs of 1 MiB had 15 to 106 refused, and those of 64 none. Version 4 took such a burst in 8 s, in one run.

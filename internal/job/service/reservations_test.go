@@ -211,8 +211,9 @@ func testSuccessorReleasesKeys(f *fixture) {
 	require.Error(f, f.tryPut(blockedTimeout, "bam", nil), "the reservation belongs to stage 0")
 	require.NoError(f, successor.ReleaseOldReservations(f.Context(), 0))
 	require.NoError(f, f.tryPut(waitTimeout, "bam", nil))
-	// The successor adopts the attempt.
-	require.EqualValues(f, api.OutputConflict, successor.tryReserve().Failure.GetCode())
+	// The successor adopts the attempt. Its key stays busy until the shard has resolved the client's staged record.
+	f.waitUntil("the key is no longer busy", func() bool { return successor.tryReserve().WaitingReason == "" })
+	require.EqualValues(f, api.OutputConflict, successor.publications[0].Failure.GetCode())
 	require.NoError(f, f.objects.DeleteObject(f.Context(), f.bucket, "bam", nil))
 	require.NoError(f, successor.Discard(f.Context(), successor.publications))
 	require.Empty(f, f.listKeys(jobplan.SharedBucket, f.bucket.Name))
