@@ -24,7 +24,7 @@ func TestKnownBugConsoleOmitsRunningTasksAndRetriesTwice(t *testing.T) {
 	b.signIn(c.Status.AccessKey, c.Status.SecretKey)
 	b.waitForText("Sign out")
 	b.openJob(id)
-	b.waitForText(`Running\s+1`, "sample=ended")
+	b.waitForText(`Running\s+[12]`, "sample=ended") // After 5 s, the task has a second attempt.
 	isListed := strings.Contains(b.evaluateText("document.body.innerText"), "sample=running")
 	testenv.ExpectBugIf(t, "N867", !isListed, "the job's page omits its running task")
 
