@@ -2,6 +2,7 @@ package shell
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -29,7 +30,7 @@ func (b *scriptBuilder) addArithmetic(stage *syntax.Stmt, at position, addConten
 	siteIndex := b.addSite(siteStage{name: "arithmetic", start: start, end: end})
 	if isLet {
 		b.insert(start, "_mb_")
-		b.insert(start+uint(len("let")), fmt.Sprintf(` %d %s "$#" "$@"`, siteIndex, at.tested))
+		b.insert(start+uint(len("let")), fmt.Sprintf(" %d %s %s", siteIndex, at.tested, formatLetParameters(clause, b.source[start:end])))
 		addContents()
 		return
 	}
@@ -57,6 +58,18 @@ func (b *scriptBuilder) addArithmetic(stage *syntax.Stmt, at position, addConten
 		}
 		addContents()
 	})
+}
+
+// deferredParameterPattern matches a positional parameter in single quotes or after a backslash.
+var deferredParameterPattern = regexp.MustCompile(`('[^']*|\\)\$\{?[#!]?[0-9#@*]`)
+
+// formatLetParameters passes the caller's parameters only if let itself may expand one, since each call copies them.
+func formatLetParameters(clause *syntax.LetClause, source string) string {
+	isExpansion := func(expression syntax.ArithmExpr) bool { return mayExpandToNothing(expression) }
+	if deferredParameterPattern.MatchString(source) || slices.ContainsFunc(clause.Exprs, isExpansion) {
+		return `"$#" "$@"`
+	}
+	return "0"
 }
 
 // listArithmetic returns the expressions of ((...)) or of a loop's header, or those operands of [[ ]] that may be invalid numbers.

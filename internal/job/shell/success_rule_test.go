@@ -401,6 +401,7 @@ func TestLetSeesTheParametersOfItsCaller(t *testing.T) {
 	runRuleCases(t, []ruleCase{
 		{`declare -A sums; add() { let 'sums[$1] += 7'; }; add a; add a; add b; echo ${sums[a]} ${sums[b]}`, ""},
 		{`set -- 2 'x y'; let 'a[$1]=4' 'a[$#+3]=5' && echo ${!a[@]} "$@"; let 'a[$1]-4' || echo zero`, ""},
+		{`set -- 2 3; e='a[$1]=4'; let "$e"; let "a[\${2}]=5"; echo ${!a[@]}`, ""},
 	})
 }
 
@@ -439,7 +440,8 @@ func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
 
 func TestKnownBugIntrospectionSeesTheChecks(t *testing.T) {
 	t.Parallel()
-	for _, text := range []string{"f() { cat /dev/null; }; declare -f f", "echo $(true; echo $LINENO)", "exec 2>&1; trap 'echo error >&2' ERR; f() { grep X /dev/null; }; ! f"} {
+	for _, text := range []string{"f() { cat /dev/null; }; declare -f f", "echo $(true; echo $LINENO)", "declare -A n; f() { let 'n[$FUNCNAME]=1'; }; f; echo ${!n[@]}",
+		"exec 2>&1; trap 'echo error >&2' ERR; f() { grep X /dev/null; }; ! f"} {
 		expected := runBash(t, []string{"bash", "-c", text}, smallInput)
 		actual, failure := runChecked(t, text, smallInput)
 		testenv.ExpectBugIf(t, "N186", failure == nil && actual.stdout != expected.stdout, "%s printed %q, and %q in plain bash", text, actual.stdout, expected.stdout)
