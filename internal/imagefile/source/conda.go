@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,7 +18,13 @@ import (
 )
 
 // activationScript prints the variables after its arguments have run. Like conda, it ignores their statuses.
-const activationScript = `for _script; do . "$_script"; done >&2; command -p env -0`
+const activationScript = `%s for _script; do . "$_script"; done >&2; %s command -p env -0`
+
+var (
+	plainAssignmentPattern = regexp.MustCompile(`^[A-Za-z]\w*=[\w./:+=,@%-]*$`)
+	// activeNamePattern matches the variables by which the shell, the loader or an interpreter selects code.
+	activeNamePattern = regexp.MustCompile(`^(BASH|LD_|PERL|PYTHON|GLIBC_)|(PATH|OPTS?|OPTIONS|LIBS?)$|^(ENV|HOME|IFS|PS4)$`)
+)
 
 // taskHomeDirectory replaces the temporary $HOME of the scripts in their values.
 const taskHomeDirectory = "/work"
@@ -33,14 +40,21 @@ func (b *Builder) activateConda(ctx context.Context, prefix string) error {
 	if err != nil {
 		return err
 	}
-	// The base is another user's text, and a value such as that of BASH_ENV would run here. The scripts get markers instead.
+	own = append(own, variables...)
+	// The base is another user's text, and a value such as that of BASH_ENV would run here. So the scripts get a plain
+	// value as a variable that is not exported while they run, and a marker for any other.
 	var markers, replacements []string
+	var declarations, exports string
 	for _, assignment := range b.config.Environment {
 		name, value, _ := strings.Cut(assignment, "=")
+		isOwn := slices.ContainsFunc(own, func(other string) bool { return strings.HasPrefix(other, name+"=") })
+		if plainAssignmentPattern.MatchString(assignment) && !activeNamePattern.MatchString(name) && !isOwn {
+			declarations, exports = declarations+"declare "+assignment+"\n", exports+"export "+name+"\n"
+			continue
+		}
 		marker := "/dev/null/" + name + "/base"
 		markers, replacements = append(markers, name+"="+marker), append(replacements, marker, value)
 	}
-	own = append(own, variables...)
 	b.setEnvironment(append(b.config.Environment, own...))
 	scripts := listLocalFiles(prefix, "etc/conda/activate.d/*.sh")
 	if len(scripts) == 0 {
@@ -51,7 +65,7 @@ func (b *Builder) activateConda(ctx context.Context, prefix string) error {
 		return err
 	}
 	defer os.RemoveAll(home)
-	command := exec.CommandContext(ctx, "bash", append([]string{"-c", activationScript, "bash"}, scripts...)...)
+	command := exec.CommandContext(ctx, "bash", append([]string{"-c", fmt.Sprintf(activationScript, declarations, exports), "bash"}, scripts...)...)
 	command.Dir, command.Env = home, slices.Concat(markers, own, []string{"HOME=" + home, "PATH=" + prefix + "/bin:" + systemPath})
 	var stderr bytes.Buffer
 	command.Stderr = &stderr

@@ -4,12 +4,14 @@ import (
 	"archive/tar"
 	"bytes"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/imagefile/imagetest"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestArchiveThatIsCutAtAnyBlockIsRejected(t *testing.T) {
@@ -122,4 +124,26 @@ func TestEnvironmentOfTheBaseRunsNothingDuringTheActivation(t *testing.T) {
 	require.NoError(t, err)
 	require.NoFileExists(t, prefix+"/ran")
 	require.Equal(t, []string{startup, "CONDA_PREFIX=" + prefix, "LIBS=" + prefix + "/lib:/opt/lib"}, image.config.Environment)
+}
+
+// activateOnBase returns the variables after a script has derived BUILD from the base's GENOME.
+func activateOnBase(t *testing.T, genome string) []string {
+	prefix := t.TempDir()
+	imagetest.WriteFile(t, prefix+"/conda-meta/history", "")
+	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/a.sh", `export BUILD=${GENOME%.fa}; STEP=2`)
+	image, err := buildImage(t, func(builder *Builder) error {
+		builder.setEnvironment([]string{"GENOME=" + genome, "STEP=1"})
+		return builder.AddPrefix(t.Context(), []string{prefix})
+	})
+	require.NoError(t, err)
+	return image.config.Environment
+}
+
+func TestActivationSeesPlainValuesOfTheBase(t *testing.T) {
+	require.Subset(t, activateOnBase(t, "/ref/hg38.fa"), []string{"BUILD=/ref/hg38", "GENOME=/ref/hg38.fa", "STEP=2"})
+}
+
+func TestKnownBugActivationEditsAMarker(t *testing.T) {
+	environment := activateOnBase(t, "/my ref/hg38.fa")
+	testenv.ExpectBugIf(t, "N948", slices.Contains(environment, "BUILD=/my ref/hg38.fa"), "the variables are %q", environment)
 }
