@@ -100,7 +100,12 @@ func (b *scriptBuilder) usesVariable(name string) (isUsed bool) {
 		syntax.Walk(file, func(node syntax.Node) bool {
 			switch node := node.(type) {
 			case *syntax.Stmt:
-				return !printsToStderr(node) && (!isTrap || !isAssignment(node))
+				_, isCall := node.Cmd.(*syntax.CallExpr)
+				return (!isCall || !printsToStderr(node)) && (!isTrap || !isAssignment(node))
+			case *syntax.DeclClause: // It may export the variable.
+				isUsed = isUsed || slices.ContainsFunc(node.Args, func(argument *syntax.Assign) bool {
+					return argument.Name != nil && argument.Name.Value == name
+				})
 			case *syntax.ParamExp:
 				isUsed = isUsed || node.Param != nil && node.Param.Value == name
 			case *syntax.CallExpr:

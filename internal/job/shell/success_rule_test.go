@@ -405,6 +405,12 @@ func TestLetSeesTheParametersOfItsCaller(t *testing.T) {
 	})
 }
 
+func TestKnownBugLetWithParenthesesIsNoPredicate(t *testing.T) {
+	t.Parallel()
+	_, failure := runChecked(t, "let rest=(8%4) && echo incomplete; echo end", smallInput)
+	testenv.ExpectBugIf(t, "N949", failure != nil, "the task has failed: %v", failure)
+}
+
 func TestKeywordOptionIsRefused(t *testing.T) {
 	require.ErrorContains(t, Validate("set -ek; true"), "set -k")
 	require.ErrorContains(t, Validate("set -o keyword"), "set -k")
@@ -414,16 +420,18 @@ func TestKeywordOptionIsRefused(t *testing.T) {
 func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
 	const function = "f() { grep X /dev/null; }; "
 	for text, expected := range map[string]string{
-		"trap 'echo $BASH_COMMAND' DEBUG; true":                   "DEBUG trap",
-		`builtin trap -- "((count += $step))" EXIT debug`:         "DEBUG trap",
-		"set -T; trap 'echo returned' RETURN; grep X $F":          "RETURN trap",
-		function + "trap 'echo error' ERR; ! f":                   "ERR trap",
-		function + "set -E; trap 'echo error' ERR; f | cat":       "ERR trap",
-		function + "set -E; trap 'rm -f x' ERR; f & wait":         "ERR trap",
-		"trap 'last=$BASH_COMMAND' DEBUG; trap 'echo $last' EXIT": "DEBUG trap",
-		function + "trap 'bad=1' ERR; ! f; echo $((bad))":         "ERR trap",
-		function + "trap 'bad=1' ERR; ! f; let 'n=bad+1'":         "ERR trap",
-		"(echo $BASH_SUBSHELL) & wait":                            "BASH_SUBSHELL",
+		"trap 'echo $BASH_COMMAND' DEBUG; true":                    "DEBUG trap",
+		`builtin trap -- "((count += $step))" EXIT debug`:          "DEBUG trap",
+		"set -T; trap 'echo returned' RETURN; grep X $F":           "RETURN trap",
+		function + "trap 'echo error' ERR; ! f":                    "ERR trap",
+		function + "set -E; trap 'echo error' ERR; f | cat":        "ERR trap",
+		function + "set -E; trap 'rm -f x' ERR; f & wait":          "ERR trap",
+		"trap 'last=$BASH_COMMAND' DEBUG; trap 'echo $last' EXIT":  "DEBUG trap",
+		function + "trap 'bad=1' ERR; ! f; echo $((bad))":          "ERR trap",
+		function + "trap 'bad=1' ERR; ! f; let 'n=bad+1'":          "ERR trap",
+		function + "export bad=0; trap 'bad=1' ERR; ! f; ./report": "ERR trap",
+		function + "trap 'bad=1' ERR; ! f; { echo $bad >r; } >&2":  "ERR trap",
+		"(echo $BASH_SUBSHELL) & wait":                             "BASH_SUBSHELL",
 	} {
 		require.ErrorContains(t, Validate(text), expected, text)
 	}
