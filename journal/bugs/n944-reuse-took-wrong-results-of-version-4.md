@@ -11,3 +11,6 @@
 **Cost.** The first such job after the upgrade runs every task, and may need `--overwrite`.
 
 **Test.** `TestResultOfAnEarlierVersionRunsAgain`.
+
+The next model tester found two gaps. `job retry` took the files of an `--init` of version 4, so that result now has a version too (`TestRetryAfterTheFinalizationTakesNothingOfVersion4`).
+A job that reused a result across the finalization gave it version 5, so a reused result now keeps its version (`TestReusedResultKeepsItsFormatVersion`).

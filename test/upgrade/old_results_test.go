@@ -34,3 +34,31 @@ func TestKnownBugRunningJobKeepsTheResultsOfVersion3(t *testing.T) {
 	c.waitForJob(id, api.JobSucceeded)
 	testenv.ExpectBugIf(t, "N362", len(c.listResults(id)[0].Files) == 0, "the job has succeeded without the file of its link")
 }
+
+func TestRetryAfterTheFinalizationTakesNothingOfVersion4(t *testing.T) {
+	c, ctx := &contents{Cluster: startReleaseCluster(t, releases[3]), t: t}, t.Context()
+	id, err := c.East.SubmitJob(ctx, &api.JobSpec{
+		Tasks: "sample\ngood\nbad\n", Init: "date +%s%N >stamp", Phases: []api.Phase{{Type: api.Map, Command: `[ "$sample" = good ]; cat stamp`}},
+	})
+	require.NoError(t, err)
+	c.waitForJob(id, api.JobFailed)
+	retryJob := func() (reusedCount int64) {
+		id, err = c.East.RetryJob(ctx, id, api.RetryRequest{})
+		require.NoError(t, err)
+		c.waitForJob(id, api.JobFailed)
+		status, err := c.East.GetJobStatus(ctx, id)
+		require.NoError(t, err)
+		return status.ReusedCount
+	}
+	require.NoError(t, c.Down(ctx))
+	startCurrentBinary(c.Cluster)
+	outputs := c.readOutputs(id)
+	require.Len(t, outputs, 1)
+	require.EqualValues(t, 1, retryJob())
+	require.Equal(t, outputs, c.readOutputs(id))
+
+	finalizeUpgrade(t, c.Cluster)
+	require.Zero(t, retryJob())
+	require.NotEqual(t, outputs, c.readOutputs(id), "the init command has run again")
+	require.EqualValues(t, 1, retryJob())
+}

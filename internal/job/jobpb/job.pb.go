@@ -1884,6 +1884,8 @@ type InitResult struct {
 	Digest  string      `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Covers all of the files but their times.
 	ContentDigest []byte `protobuf:"bytes,4,opt,name=content_digest,json=contentDigest,proto3" json:"content_digest,omitempty"`
+	// The active version when the result was recorded, or 0 before version 5.
+	FormatVersion uint32 `protobuf:"varint,5,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1944,6 +1946,13 @@ func (x *InitResult) GetContentDigest() []byte {
 		return x.ContentDigest
 	}
 	return nil
+}
+
+func (x *InitResult) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // HostChange is when a file that tasks on the host can see last changed on one node.
@@ -4482,13 +4491,14 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vHostProgram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12\x1b\n" +
-	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"\xac\x01\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"\xd3\x01\n" +
 	"\n" +
 	"InitResult\x12-\n" +
 	"\afailure\x18\x01 \x01(\v2\x13.mobula.job.FailureR\afailure\x120\n" +
 	"\aarchive\x18\x02 \x01(\v2\x16.mobula.job.OutputFileR\aarchive\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12%\n" +
-	"\x0econtent_digest\x18\x04 \x01(\fR\rcontentDigest\"%\n" +
+	"\x0econtent_digest\x18\x04 \x01(\fR\rcontentDigest\x12%\n" +
+	"\x0eformat_version\x18\x05 \x01(\rR\rformatVersion\"%\n" +
 	"\n" +
 	"HostChange\x12\x17\n" +
 	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\x95\x02\n" +

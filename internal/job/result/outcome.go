@@ -2,6 +2,7 @@
 package result
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,9 +39,15 @@ func NewResultBatch(plan *jobpb.Plan, stage uint32, epoch uint64) (*metadatapb.R
 	return batch, plan.OutputBucket
 }
 
+// IsReusableVersion reports whether another job may take a result of that format version. Earlier versions took for
+// successes some commands that had crashed, read a damaged input, lost a link or cut a record.
+func IsReusableVersion(version uint32) bool {
+	return version >= min(format.GetActive(), format.Version5)
+}
+
 // NewOutcome returns the outcome that carries result for task. output has the fields of the task's output, or none.
 func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result, output *metadatapb.NewResult) (_ *jobpb.Outcome, err error) {
-	result.FormatVersion = format.GetActive()
+	result.FormatVersion = cmp.Or(result.FormatVersion, format.GetActive()) // A reused result keeps its own.
 	if result.Row = jobplan.GetResultRow(task); task.Group != nil {
 		result.Group = &task.Group.Value
 	}

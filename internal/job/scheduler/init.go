@@ -3,8 +3,10 @@ package scheduler
 import (
 	"cmp"
 
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/publish"
+	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -37,7 +39,7 @@ func (r *runner) ensureInitResult(retried *jobpb.Record) (*jobpb.InitResult, err
 // copyInitArchive reports whether the job now has the files of retried. It waits neither for space nor beyond a cancellation.
 func (r *runner) copyInitArchive(retried *jobpb.Record) (isCopied bool) {
 	archive := retried.GetInit().GetArchive()
-	if archive == nil {
+	if archive == nil || !jobresult.IsReusableVersion(cmp.Or(retried.Init.FormatVersion, format.Version4)) {
 		return false
 	}
 	_ = r.retryTransient(func() error { // After any error the init command runs.
@@ -74,6 +76,9 @@ func (r *runner) commitInit(batch *commitBatch) {
 	c := &batch.commits[0]
 	if c.outcome == nil {
 		c.outcome = &jobpb.Outcome{Init: &jobpb.InitResult{Failure: c.task.failure}}
+	}
+	if version := format.GetActive(); version >= format.Version5 {
+		c.outcome.Init.FormatVersion = version
 	}
 	if err := cmp.Or(r.recordHostPrograms(), r.recordInitResult(c.outcome.Init)); err != nil {
 		r.stop(err)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
-	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -135,8 +134,7 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 		if err != nil {
 			return err
 		}
-		// Earlier versions took for successes some tasks that had crashed, read a damaged input, lost a link or cut a record.
-		if result.FormatVersion < min(format.GetActive(), format.Version5) {
+		if !jobresult.IsReusableVersion(result.FormatVersion) {
 			continue
 		}
 		if result.HostUnixMs != 0 && changes[result.NodeName] >= result.HostUnixMs {
