@@ -121,6 +121,17 @@ func TestSyncDeletesOnlyWhatTheSourceLacks(t *testing.T) {
 		require.FileExists(t, local+"/unmounted")
 	})
 
+	t.Run("exclusions through two links, and of a link to a synchronized directory", func(t *testing.T) {
+		local := writeTree(t, map[string]string{"store/x.bam": "", "store/extra": "", "run/extra": "", "d/extra": ""})
+		for name, target := range map[string]string{"latest": "run", "run/bams": "../store", "alias": "d", "d/cycle": ".."} {
+			require.NoError(t, os.Symlink(target, local+"/"+name))
+		}
+		runLine(t, "sync --delete --exclude latest/bams/*.bam --exclude alias s3://runs/in "+local)
+		require.Equal(t, map[string]string{"store/x.bam": "", "d/a": "in/d/a\n", "raw/b": "in/raw/b\n"}, readTree(t, local))
+		require.FileExists(t, local+"/latest/bams/x.bam")
+		require.FileExists(t, local+"/alias/a")
+	})
+
 	t.Run("link to excluded keys outside the destination", func(t *testing.T) {
 		local := t.TempDir()
 		require.NoError(t, os.Symlink(writeTree(t, map[string]string{"b": ""}), local+"/volume"))
