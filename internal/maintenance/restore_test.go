@@ -88,6 +88,15 @@ func (f *fixture) waitForMarks() {
 	f.collectGarbage()
 }
 
+// collectSurplusCopies deletes those of hedged writes, which a restore would keep too.
+func (f *fixture) collectSurplusCopies(expectedCount int) {
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := f.client.CollectGarbage(f.ctx)
+		assert.NoError(c, err)
+		assert.EqualValues(c, expectedCount, f.countStoredCopies())
+	})
+}
+
 func TestRolledBackMetadataStopsAndARestoreKeepsNewerCopies(t *testing.T) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	plan, err := f.client.RestoreMetadata(f.ctx, api.ChangeRequest{})
@@ -103,6 +112,7 @@ func TestRolledBackMetadataStopsAndARestoreKeepsNewerCopies(t *testing.T) {
 	lostBucket := f.objects.Member.GetMap().GetBucket("lost")
 	f.putObject("after", []byte("after"))
 	f.waitForMarks()
+	f.collectSurplusCopies(4)
 	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(name, directory string) {
 		require.NoError(t, os.RemoveAll(directory))
 		require.NoError(t, os.Rename(filepath.Join(backup, name), directory))
@@ -165,6 +175,7 @@ func TestEmptiedMetadataStopsAndARestoreReusesNoID(t *testing.T) {
 			f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 			f.putObject("key", []byte("data"))
 			f.waitForMarks()
+			f.collectSurplusCopies(2)
 			// It fences the bucket in the shard, as a deletion does.
 			require.NoError(t, f.client.SetVersioning(f.ctx, bucketName, client.VersioningEnabled))
 			f.restartNodes(clusterpb.Role_ROLE_UNSPECIFIED, func(name, directory string) {

@@ -16,8 +16,8 @@ var packageMutants = []Mutant{
 		{"internal/job/plan/rows.go", `DescribeInput(rowKey, row), row.GetOccurrence())`, `DescribeInput(rowKey, row), 0)`},
 	}},
 	{Name: "no-group-failure", Tests: PackageTests{"internal/job/service", "TestGroups"}, Edits: []Edit{
-		{"internal/job/scheduler/groups.go", "case group.failedCount > 0 && !s.allowsPartial && s.stage > 1:", "case false && s.stage > 1:"},
-		{"internal/job/scheduler/groups.go", "case group.failedCount > 0 && !s.allowsPartial:", "case false:"},
+		{"internal/job/scheduler/groups.go", "case group.unexcusedCount > 0 && s.stage > 1:", "case false && s.stage > 1:"},
+		{"internal/job/scheduler/groups.go", "case group.unexcusedCount > 0:", "case false:"},
 	}},
 	{Name: "no-key-blocks", Tests: PackageTests{"internal/metadata", "KeysInBlocks"}, Edits: []Edit{
 		{"internal/metadata/shard/pins.go", ".HasBlocks = true", ".HasBlocks = false"},
