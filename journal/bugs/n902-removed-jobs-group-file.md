@@ -9,3 +9,6 @@
 **Fix.** If a removed ancestor had the same INPUT arguments, a group that this job lacks has lost its inputs. With other arguments it may only be unselected, so its file stands, which is N908. No cost.
 
 **Test.** `TestReuseNamesExactlyTheStaleFiles`.
+
+The next model tester found that a removed sibling's group was not named, and that all lists of `--inputs-from` counted as the same arguments, so that valid files were named.
+The rule now covers any related job, and no job with a list, which remains part of N908 (`TestReuseNamesExactlyTheStaleFiles`).

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/format"
+	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
@@ -50,4 +52,31 @@ func TestBackupOfAReleaseRestores(t *testing.T) {
 		})
 		runAdmin(harness.Binary, "fsck", "--verify")
 	})
+}
+
+func TestKnownBugRestoreWithEmptyGatewaysRevertsTheFinalization(t *testing.T) {
+	c, ctx, directory := startReleaseCluster(t, previousRelease), t.Context(), t.TempDir()
+	_, err := c.East.BackUpMetadata(ctx, directory)
+	require.NoError(t, err)
+	require.NoError(t, c.Down(ctx))
+	startCurrentBinary(c)
+	finalizeUpgrade(t, c)
+	var emptied []string
+	for _, node := range c.Status.Nodes {
+		if !node.HasRole("storage") {
+			emptied = append(emptied, node.Name)
+		}
+	}
+	require.NoError(t, c.Kill(ctx, emptied...))
+	for _, name := range emptied {
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(name)))
+	}
+	require.NoError(t, c.Start(ctx, emptied...))
+	for _, arguments := range [][]string{{"admin", "restore", directory, "--no-salvage"}, {"admin", "key", "resume", "--all"}} {
+		output, err := c.NewCommand(east, harness.Binary, arguments...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	}
+	status, err := c.East.GetUpgradeStatus(ctx)
+	require.NoError(t, err)
+	testenv.ExpectBugIf(t, "N985", status.ActiveVersion < format.Current, "version %d is active", status.ActiveVersion)
 }

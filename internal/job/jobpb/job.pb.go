@@ -598,6 +598,8 @@ type Plan struct {
 	// The first inputs as they were submitted, for display, and the number of the others.
 	ShownInputs       []string `protobuf:"bytes,60,rep,name=shown_inputs,json=shownInputs,proto3" json:"shown_inputs,omitempty"`
 	OmittedInputCount int64    `protobuf:"varint,61,opt,name=omitted_input_count,json=omittedInputCount,proto3" json:"omitted_input_count,omitempty"`
+	// Set since format version 5 if destination_digests do not cover all inputs.
+	HasLiteralInputs bool `protobuf:"varint,64,opt,name=has_literal_inputs,json=hasLiteralInputs,proto3" json:"has_literal_inputs,omitempty"`
 	// Unset in format version 1, whose jobs share one.
 	IntermediateBucket *clusterpb.Bucket `protobuf:"bytes,62,opt,name=intermediate_bucket,json=intermediateBucket,proto3" json:"intermediate_bucket,omitempty"`
 	// Holds the files that wait for their publication. Unset before format version 3, where the intermediate bucket does.
@@ -893,6 +895,13 @@ func (x *Plan) GetOmittedInputCount() int64 {
 		return x.OmittedInputCount
 	}
 	return 0
+}
+
+func (x *Plan) GetHasLiteralInputs() bool {
+	if x != nil {
+		return x.HasLiteralInputs
+	}
+	return false
 }
 
 func (x *Plan) GetIntermediateBucket() *clusterpb.Bucket {
@@ -4336,7 +4345,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\xd8\x0f\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\x86\x10\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -4381,7 +4390,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x11header_line_count\x18\xcc\x03 \x01(\x03R\x0fheaderLineCount\x120\n" +
 	"\x13destination_digests\x18\xfc\x01 \x03(\x06R\x12destinationDigests\x12!\n" +
 	"\fshown_inputs\x18< \x03(\tR\vshownInputs\x12.\n" +
-	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +
+	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12,\n" +
+	"\x12has_literal_inputs\x18@ \x01(\bR\x10hasLiteralInputs\x12G\n" +
 	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\x12=\n" +
 	"\x0estaging_bucket\x18? \x01(\v2\x16.mobula.cluster.BucketR\rstagingBucket\x12-\n" +
 	"\x06images\x18n \x03(\v2\x15.mobula.cluster.ImageR\x06images\x120\n" +

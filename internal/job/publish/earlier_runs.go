@@ -37,12 +37,12 @@ type earlierRun struct {
 	hasDeletedInput      map[string]bool
 }
 
-// isRemovedWithSameArguments reports whether the run is the tombstone of an ancestor with the INPUT arguments of plan.
+// isRemovedWithSameArguments reports whether the run is the tombstone of a job with the INPUT arguments of plan, which has no list.
 // Its inputs are then unknown, but a group that plan lacks must have lost them.
 func (r *earlierRun) isRemovedWithSameArguments(plan *jobpb.Plan) bool {
 	// The last digest is that of the arguments with --publish.
 	digests := plan.DestinationDigests
-	return r.isAncestor && len(r.plan.Stages) == 0 && len(digests) > 0 && slices.Contains(r.plan.DestinationDigests, digests[len(digests)-1])
+	return !plan.HasLiteralInputs && len(r.plan.Stages) == 0 && len(digests) > 0 && slices.Contains(r.plan.DestinationDigests, digests[len(digests)-1])
 }
 
 // hasKnownPrefix is false for the tombstone of a job without a prefix, and for any tombstone from before format version 4.

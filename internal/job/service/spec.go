@@ -6,6 +6,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -62,6 +63,7 @@ func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
 		plan.ShownInputs = append(plan.ShownInputs, inputs[:min(len(inputs), maxShownInputCount-len(plan.ShownInputs))]...)
 	}
 	plan.OmittedInputCount = int64(len(spec.Inputs) + len(spec.LiteralInputs) - len(plan.ShownInputs))
+	plan.HasLiteralInputs = len(spec.LiteralInputs) > 0 && format.GetActive() >= format.Version5
 	parsed := &parsedSpec{plan: plan}
 	var err error
 	if plan.Stages, err = parsePhases(spec.Phases); err != nil {

@@ -83,6 +83,23 @@ func TestReuseNamesExactlyTheStaleFiles(t *testing.T) {
 			spec.Phases, spec.Inputs = []api.Phase{spec.Phases[0], mapPhase("tr a A"), spec.Phases[1]}, []string{f.getURL("in/a*")}
 			f.requireStaleFiles(spec, "a1", "a2")
 		},
+		"a removed job with another list of inputs": func(f *fixture) {
+			spec := f.newGroupSpec()
+			spec.Inputs, spec.LiteralInputs = nil, []string{f.getURL("in/a1")}
+			spec = f.runFirstJob(spec)
+			firstID := spec.Reuse
+			spec.LiteralInputs = []string{f.getURL("in/b1")}
+			spec = f.runFirstJob(spec)
+			f.removeToTombstone(firstID)
+			f.runToEnd(spec, api.JobSucceeded)
+		},
+		"a removed sibling's group": func(f *fixture) {
+			spec := f.runFirstJob(f.newGroupSpec())
+			f.putObjects(map[string]string{"in/c1": "c1\n"})
+			f.removeToTombstone(f.runFirstJob(spec).Reuse)
+			f.deleteKey("in/c1")
+			f.requireStaleFiles(spec, "c")
+		},
 		"a removed job's group": func(f *fixture) {
 			spec := f.runFirstJob(f.newGroupSpec())
 			firstID := spec.Reuse
@@ -165,6 +182,15 @@ func TestKnownBugReducersFilesOutlastTheirRun(t *testing.T) {
 		f.removeToTombstone(firstID)
 		f.deleteKey("in/b1")
 		testenv.ExpectBugIf(t, "N908", f.hasSucceeded(spec), "a job has succeeded beside the file of a deleted input's group")
+	})
+	t.Run("an inserted map without --overwrite", func(t *testing.T) {
+		t.Parallel()
+		f := newFixture(t, running)
+		spec := f.newGroupSpec()
+		spec.Phases[1], spec.Overwrite = reducePhase(writeLineFiles, 1), false
+		spec = f.runFirstJob(spec)
+		spec.Phases = []api.Phase{spec.Phases[0], mapPhase("tr ab AB"), spec.Phases[1]}
+		testenv.ExpectBugIf(t, "N908", f.hasSucceeded(spec), "a job has succeeded beside the earlier files of its reduce command")
 	})
 	t.Run("an inserted reduce phase", func(t *testing.T) {
 		t.Parallel()
