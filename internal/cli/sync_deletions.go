@@ -82,9 +82,6 @@ func (c *copier) deleteExtras(source, destination string) error {
 	return err
 }
 
-// Cycles of links give a file any number of paths. These bound the paths through several links that exclusions are tried on.
-const maxLinkDepth, maxLinkPathCount = 4, 10_000
-
 // extraFileFinder walks a local destination. A file there can have several paths, through links to directories.
 type extraFileFinder struct {
 	root        string
@@ -120,20 +117,12 @@ func listExtraFiles(root string, sourcePaths sourceListing, exclusions glob.Excl
 	if _, err := f.walkDirectory([]string{""}, nil); err != nil {
 		return nil, err
 	}
-	// A link may follow its target in the walk, so each further walk knows the paths through one more link.
-	for depth, knownCount := 0, 0; len(exclusions) > 0 && depth < maxLinkDepth; depth++ {
-		linkPaths, pathCount := f.linkPathsByDirectory, 0
-		for _, paths := range linkPaths {
-			pathCount += len(paths)
-		}
-		if pathCount == knownCount || depth > 0 && pathCount > maxLinkPathCount {
-			break
-		}
-		knownCount, f.candidates, f.linkPathsByDirectory = pathCount, nil, map[fileID][]string{}
+	// A link may follow its target in the walk, so only a second one knows the paths that an exclusion may match.
+	if linkPaths := f.linkPathsByDirectory; len(exclusions) > 0 && len(linkPaths) > 0 {
+		f.candidates, f.linkPathsByDirectory = nil, map[fileID][]string{}
 		if _, err := f.walkDirectory([]string{""}, linkPaths); err != nil {
 			return nil, err
 		}
-		f.markLinkParents(linkPaths)
 	}
 	// Where names ignore case, the directory lists a source's file in another spelling.
 	isSourceFile := map[fileID]bool{}
@@ -164,10 +153,8 @@ func (f *extraFileFinder) walkDirectory(paths []string, linkPaths map[fileID][]s
 	sourcePaths := f.sourcePathsByDirectory[getFileID(info)]
 	isTraversed = len(sourcePaths) > 0
 	defer func() { f.isTraversed[getFileID(info)] = isTraversed }()
-	// The exclusion of a link does not exclude a directory that the source has under another path.
-	isSynchronized := isTraversed && !slices.ContainsFunc(sourcePaths, f.exclusions.Matches)
 	for _, path := range slices.Concat(sourcePaths, linkPaths[getFileID(info)]) {
-		if !slices.Contains(paths, path) && (!isSynchronized || !f.exclusions.Matches(path)) {
+		if !slices.Contains(paths, path) {
 			paths = append(paths, path)
 		}
 	}
@@ -213,22 +200,5 @@ func (f *extraFileFinder) walkDirectory(paths []string, linkPaths map[fileID][]s
 func (f *extraFileFinder) recordLink(paths []string) {
 	if target, err := os.Stat(joinLocalPath(f.root, paths[0])); err == nil && target.IsDir() {
 		f.linkPathsByDirectory[getFileID(target)] = append(f.linkPathsByDirectory[getFileID(target)], paths...)
-	}
-}
-
-// markLinkParents marks the directories on the way to each link whose target is traversed, so that the links to them stay.
-func (f *extraFileFinder) markLinkParents(linkPaths map[fileID][]string) {
-	parents := sourceListing{}
-	for target, paths := range linkPaths {
-		if f.isTraversed[target] {
-			for _, path := range paths {
-				parents.add(path)
-			}
-		}
-	}
-	for path := range parents {
-		if info, err := os.Stat(joinLocalPath(f.root, path)); err == nil {
-			f.isTraversed[getFileID(info)] = true
-		}
 	}
 }

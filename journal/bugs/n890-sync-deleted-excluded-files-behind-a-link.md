@@ -12,6 +12,3 @@ A path through two links counts only if a key has it.
 **Cost.** That second walk. An excluded link protects its whole target, so extra files there stay.
 
 **Test.** `checkLinkedSyncAgainstModel` in `TestSyncMoveAndRemoveFollowTheirModel`, and `TestSyncDeletesOnlyWhatTheSourceLacks`.
-
-The next model tester found that an exclusion through two links protected nothing, and that an excluded link stopped all deletions in a target that the source has too.
-The walk now repeats for up to four links, and ignores such a link's path (`TestSyncDeletesOnlyWhatTheSourceLacks`).

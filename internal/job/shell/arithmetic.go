@@ -60,8 +60,8 @@ func (b *scriptBuilder) addArithmetic(stage *syntax.Stmt, at position, addConten
 	})
 }
 
-// deferredParameterPattern matches a positional parameter in single quotes or after a backslash.
-var deferredParameterPattern = regexp.MustCompile(`('[^']*|\\)\$\{?[#!]?[0-9#@*]`)
+// deferredParameterPattern matches a positional or indirect parameter in single quotes or after a backslash.
+var deferredParameterPattern = regexp.MustCompile(`('[^']*|\\)\$(\{!|\{?#?[0-9#@*])`)
 
 // formatLetParameters passes the caller's parameters only if let itself may expand one, since each call copies them.
 func formatLetParameters(clause *syntax.LetClause, source string) string {

@@ -401,6 +401,7 @@ func TestLetSeesTheParametersOfItsCaller(t *testing.T) {
 	runRuleCases(t, []ruleCase{
 		{`declare -A sums; add() { let 'sums[$1] += 7'; }; add a; add a; add b; echo ${sums[a]} ${sums[b]}`, ""},
 		{`set -- 2 'x y'; let 'a[$1]=4' 'a[$#+3]=5' && echo ${!a[@]} "$@"; let 'a[$1]-4' || echo zero`, ""},
+		{`set -- 2 3; i=2; let 'a[${!i}]=4'; echo ${!a[@]}`, ""},
 		{`set -- 2 3; e='a[$1]=4'; let "$e"; let "a[\${2}]=5"; echo ${!a[@]}`, ""},
 	})
 }
