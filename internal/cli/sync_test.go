@@ -212,7 +212,7 @@ func TestOppositeMovesOfEqualObjectsLoseNothing(t *testing.T) {
 
 func TestKnownBugSyncDeletesAFileThatIsExcludedThroughTwoLinks(t *testing.T) {
 	startCluster(t, nodetest.Options{})
-	putObject(t, "s3://runs/two-links/a", "a")
+	putKeys(t, "runs", "two-links/a")
 	local := writeTree(t, map[string]string{"store/x.bam": "", "run/extra": ""})
 	require.NoError(t, os.Symlink("run", local+"/latest"))
 	require.NoError(t, os.Symlink("../store", local+"/run/bams"))
