@@ -35,6 +35,10 @@ func (c *copier) uploadPipe(source io.Reader, to objectName) error {
 	options.BeforeCommit = func() error {
 		damage, err := checkWhole()
 		trimmedDamage, trimmedErr := checkTrimmed()
+		// In place of a stream's missing bytes, the newline may look like corruption.
+		if damage != nil && !damage.IsTruncation {
+			damage, trimmedDamage = trimmedDamage, damage
+		}
 		if damage != nil && damage.IsTruncation && trimmedDamage != nil {
 			return fmt.Errorf("the input %s, so its producer has failed, and nothing was stored; "+
 				"to store such bytes on purpose, pipe them to 'mobula put URL -- cat'", damage)

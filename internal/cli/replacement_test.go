@@ -57,7 +57,7 @@ func TestPipeThatEndsInsideACompressedStreamStoresNothing(t *testing.T) {
 		require.NoError(t, writer.Close())
 		intact, truncated := buffer.String(), buffer.String()[:buffer.Len()-100]
 		for _, url := range []string{"s3://runs/a", "s3://runs/new"} {
-			for _, content := range []string{truncated, truncated + "\n"} {
+			for _, content := range []string{truncated, truncated + "\n", intact[:len(intact)-1] + "\n", intact[:len(intact)-9] + "\n"} {
 				_, stderr := runCommand(t, exitFailure, content, "cp", "--overwrite", "-", url)
 				require.Contains(t, stderr, "nothing was stored")
 			}
