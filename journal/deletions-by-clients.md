@@ -26,7 +26,7 @@ The Python client has no other write, and no deletion.
 
 | Path | Deletes or replaces | Relies on | Test |
 | --- | --- | --- | --- |
-| `sync --delete` to a directory | Files and links | As above, and a walk that follows no link. It keeps what a key leads to or through, what is excluded under any of its paths, and partial downloads | `TestSyncDeletesOnlyWhatTheSourceLacks` |
+| `sync --delete` to a directory | Files and links | As above, and a walk that follows no link. It keeps partial downloads, and what a key or [an excluded path](deletions-through-links.md) leads to or through | `TestSyncDeletesOnlyWhatTheSourceLacks`, `TestExtraFilesFollowTheirModel` |
 | A download | Its destination, by a rename | A verified and synced partial file. Two keys never share a file, and no key leaves the directory | `TestObjectCommands`, `TestGlobsAndCopies` |
 | A download to a descriptor, device or pipe | Nothing: it writes in place | The user has named it | |
 | A failed download | Its partial file | A random name, or a lock on a derived one | |

@@ -13,8 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/mobula-store/mobula/internal/testenv"
-
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
@@ -208,15 +206,4 @@ func TestOppositeMovesOfEqualObjectsLoseNothing(t *testing.T) {
 	moves.Wait()
 	require.EqualValues(t, 2, failureCount.Load())
 	require.Len(t, listURLs(t, "-r", "s3://runs/"), 2)
-}
-
-func TestKnownBugSyncDeletesAFileThatIsExcludedThroughTwoLinks(t *testing.T) {
-	startCluster(t, nodetest.Options{})
-	putKeys(t, "runs", "two-links/a")
-	local := writeTree(t, map[string]string{"store/x.bam": "", "run/extra": ""})
-	require.NoError(t, os.Symlink("run", local+"/latest"))
-	require.NoError(t, os.Symlink("../store", local+"/run/bams"))
-	runLine(t, "sync --delete --exclude latest/bams/*.bam s3://runs/two-links "+local)
-	_, err := os.Stat(local + "/store/x.bam")
-	testenv.ExpectBug(t, "N986", err)
 }

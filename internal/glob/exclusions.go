@@ -12,7 +12,12 @@ import (
 type exclusion struct {
 	// glob matches whole relative paths, in the syntax of doublestar.
 	glob            string
+	segments        []string
 	isDirectoryOnly bool
+}
+
+func newExclusion(segments []string, isDirectoryOnly bool) exclusion {
+	return exclusion{strings.Join(segments, "/"), segments, isDirectoryOnly}
 }
 
 // Exclusions match paths below a root. The syntax is that of Resolve, but a wildcard also matches a leading dot,
@@ -39,17 +44,17 @@ func ParseExclusions(pattern string) (exclusions Exclusions, err error) {
 			if !strings.Contains(alternative, "/") {
 				alternative = "**/" + alternative
 			}
-			translated, err := translatePattern(strings.TrimPrefix(strings.TrimPrefix(alternative, "./"), "/"))
+			segments, err := translateSegments(strings.TrimPrefix(strings.TrimPrefix(alternative, "./"), "/"))
 			// The first wildcard may be a member of a class, whose start the second text has escaped.
 			if err != nil && text == pattern {
 				return nil, err
 			} else if err == nil {
-				exclusions = append(exclusions, exclusion{translated, isDirectoryOnly})
+				exclusions = append(exclusions, newExclusion(segments, isDirectoryOnly))
 			}
 			// A directory of which everything is excluded need not be readable. X/**/ matches the directory X too.
-			directory, isRecursive := strings.CutSuffix(translated, recursiveSuffix)
+			isRecursive := strings.HasSuffix(strings.Join(segments, "/"), recursiveSuffix)
 			if isRecursive && (!isDirectoryOnly || strings.HasSuffix(alternative, "/**")) {
-				exclusions = append(exclusions, exclusion{directory, true})
+				exclusions = append(exclusions, newExclusion(segments[:len(segments)-2], true))
 			}
 		}
 	}

@@ -24,6 +24,12 @@ var (
 // translatePattern rewrites a pattern of bash with globstar into the part of doublestar's syntax in which the two agree.
 // In doublestar a class can match a slash, and X/** matches X.
 func translatePattern(pattern string) (string, error) {
+	segments, err := translateSegments(pattern)
+	return strings.Join(segments, "/"), err
+}
+
+// translateSegments is translatePattern for each segment. A translated class may contain a slash.
+func translateSegments(pattern string) ([]string, error) {
 	segments := strings.Split(pattern, "/")
 	if segments[len(segments)-1] == "**" {
 		segments = append(segments, "*")
@@ -38,13 +44,13 @@ func translatePattern(pattern string) (string, error) {
 			case token == `\` && index < len(segments)-1:
 				// The escape of the next slash.
 			case token == `\` || token == "[":
-				return "", errMalformed
+				return nil, errMalformed
 			case token[0] == '*':
 				translated.WriteByte('*')
 			case token[0] == '[':
 				class, err := translateClass(token[1 : len(token)-1])
 				if err != nil {
-					return "", err
+					return nil, err
 				}
 				translated.WriteString(class)
 			default:
@@ -53,7 +59,7 @@ func translatePattern(pattern string) (string, error) {
 		}
 		segments[index] = translated.String()
 	}
-	return strings.Join(segments, "/"), nil
+	return segments, nil
 }
 
 // translateClass returns a class of escaped ranges that matches what [members] does, except a slash.

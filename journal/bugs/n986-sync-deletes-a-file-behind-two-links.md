@@ -7,6 +7,9 @@
 **Cause.** The second walk of the destination knows the paths through one link only.
 
 **Tried, and undone.** Repeating the walk for up to four links took over 10 s if 20 directories link to their parent, and missed a case in which the count of paths stayed equal.
-The same change let an excluded link protect less, and then `--exclude 'alias/*'` deleted files. An option left is to follow each pattern through the links, instead of listing a file's paths.
+The same change let an excluded link protect less, and then `--exclude 'alias/*'` deleted files.
 
-**Test.** `TestKnownBugSyncDeletesAFileThatIsExcludedThroughTwoLinks`.
+**Fix.** The patterns are [followed through the links](../deletions-through-links.md), instead of listing a file's paths. That also keeps the target of an excluded link to a file,
+and a link out of the destination with excluded files behind it, both of which the second walk had no rule for.
+
+**Tests.** `TestSyncKeepsWhatAnExcludedPathNeeds`, `TestSearchForExcludedPathsIsBounded`, `TestExtraFilesFollowTheirModel`.
