@@ -20,6 +20,28 @@ type ObjectStatus struct {
 	Provenance *Provenance `json:"provenance,omitempty"`
 }
 
+// MaxConfirmedKeyCount is the limit of ConfirmationRequest.Keys.
+const MaxConfirmedKeyCount = 1000
+
+// ConfirmationRequest names keys of one bucket.
+type ConfirmationRequest struct {
+	Bucket string   `json:"bucket"`
+	Keys   []string `json:"keys"`
+}
+
+// ConfirmedObjects lists those of the requested objects that the caller may read, and of which a node confirms a copy.
+type ConfirmedObjects struct {
+	Objects []ConfirmedObject `json:"objects"`
+}
+
+// ConfirmedObject describes the current version of a key.
+type ConfirmedObject struct {
+	// Index is that of the key in the request.
+	Index int    `json:"index"`
+	Size  int64  `json:"size"`
+	ETag  string `json:"etag"`
+}
+
 // Copy locates one stored copy of an object.
 type Copy struct {
 	Site string `json:"site"`

@@ -18,11 +18,21 @@ paths:
         - {name: bucket, in: query, required: true, schema: {type: string}}
         - {name: key, in: query, required: true, schema: {type: string}}
         - {name: skip_copies, in: query, schema: {type: boolean}, description: Contact no storage node and list no copy.}
-        - {name: any_copy, in: query, schema: {type: boolean}, description: Wait for no node after the first has confirmed its copy.}
       responses:
         "200":
           description: The object.
           content: {application/json: {schema: {$ref: "#/components/schemas/ObjectStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /stat/confirmed:
+    post:
+      summary: Find the objects of which a node confirms a copy
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConfirmationRequest"}}}
+      responses:
+        "200":
+          description: The objects. A key that is absent, or that the caller may not read, is left out too.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConfirmedObjects"}}}
         default: {$ref: "#/components/responses/Error"}
   /keys:
     post:
@@ -792,6 +802,21 @@ components:
         copies: {type: array, items: {$ref: "#/components/schemas/Copy"}, description: Only copies that their nodes confirm.}
         inline: {type: boolean, description: "The bytes lie in the object's record, and copies lists metadata nodes."}
         provenance: {$ref: "#/components/schemas/Provenance"}
+    ConfirmationRequest:
+      type: object
+      properties:
+        bucket: {type: string}
+        keys: {type: array, maxItems: 1000, items: {type: string}}
+    ConfirmedObjects:
+      type: object
+      properties:
+        objects: {type: array, items: {$ref: "#/components/schemas/ConfirmedObject"}}
+    ConfirmedObject:
+      type: object
+      properties:
+        index: {type: integer, description: The index of the key in the request.}
+        size: {type: integer}
+        etag: {type: string}
     Copy:
       type: object
       properties:

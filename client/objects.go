@@ -134,22 +134,34 @@ func parseObjectHeader(key string, header http.Header) (info ObjectInfo, err err
 
 // StatObject returns an object's checksum, version and provenance, and the copies that their nodes confirm.
 func (c *Client) StatObject(ctx context.Context, bucket, key string) (*api.ObjectStatus, error) {
-	return c.statObject(ctx, bucket, key, url.Values{})
+	return c.statObject(ctx, bucket, key, false)
 }
 
-// StatAnyCopy is StatObject, but the gateway waits for no node after the first has confirmed its copy.
-func (c *Client) StatAnyCopy(ctx context.Context, bucket, key string) (*api.ObjectStatus, error) {
-	return c.statObject(ctx, bucket, key, url.Values{"any_copy": {"true"}})
+// ListConfirmedObjects returns those of up to api.MaxConfirmedKeyCount keys that the user may read, and of which a node confirms a copy.
+func (c *Client) ListConfirmedObjects(ctx context.Context, bucket string, keys []string) ([]ObjectInfo, error) {
+	// JSON would replace invalid UTF-8, and so name another key.
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !utf8.ValidString(key) })
+	reply, err := callAPI[api.ConfirmedObjects](ctx, c, request{method: http.MethodPost, path: "stat/confirmed"}, api.ConfirmationRequest{Bucket: bucket, Keys: keys})
+	if err != nil {
+		return nil, err
+	}
+	objects := make([]ObjectInfo, 0, len(reply.Objects))
+	for _, object := range reply.Objects {
+		if object.Index < 0 || object.Index >= len(keys) {
+			return nil, fmt.Errorf("reply has index %d for %d keys", object.Index, len(keys))
+		}
+		objects = append(objects, ObjectInfo{Key: keys[object.Index], Size: object.Size, ETag: object.ETag})
+	}
+	return objects, nil
 }
 
 // StatRecord is StatObject without the copies, so it contacts no storage node.
 func (c *Client) StatRecord(ctx context.Context, bucket, key string) (*api.ObjectStatus, error) {
-	return c.statObject(ctx, bucket, key, url.Values{"skip_copies": {"true"}})
+	return c.statObject(ctx, bucket, key, true)
 }
 
-func (c *Client) statObject(ctx context.Context, bucket, key string, query url.Values) (*api.ObjectStatus, error) {
-	query.Set("bucket", bucket)
-	query.Set("key", key)
+func (c *Client) statObject(ctx context.Context, bucket, key string, skipCopies bool) (*api.ObjectStatus, error) {
+	query := url.Values{"bucket": {bucket}, "key": {key}, "skip_copies": {strconv.FormatBool(skipCopies)}}
 	return callAPI[api.ObjectStatus](ctx, c, request{method: http.MethodGet, path: "stat", query: query}, nil)
 }
 

@@ -70,6 +70,8 @@ type copier struct {
 	// destinationKeys is the listing with which a sync has started. sourcePaths is set for deletesExtras.
 	destinationKeys map[string]bool
 	sourcePaths     sourceListing
+	// confirmations is set with destinationKeys.
+	confirmations *confirmationBatcher
 }
 
 // transfer is the copy of one file or object of a recursive cp.

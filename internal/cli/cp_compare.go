@@ -24,7 +24,13 @@ func (c *copier) findDestination(to objectName) (existing client.ObjectInfo, isF
 	if !c.skipIdentical || c.destinationKeys != nil && !c.destinationKeys[to.key] {
 		return existing, false
 	}
-	status, err := c.client.StatAnyCopy(c.ctx, to.bucket, to.key)
+	if c.confirmations != nil {
+		if existing = c.confirmations.findObject(to.key); existing.Key != "" {
+			return existing, true
+		}
+	}
+	// A gateway of version 4 and a read-only key confirm nothing in batches.
+	status, err := c.client.StatObject(c.ctx, to.bucket, to.key)
 	if err != nil {
 		return existing, false
 	}

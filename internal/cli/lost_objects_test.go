@@ -8,12 +8,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
-	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
@@ -56,23 +55,38 @@ func TestSyncReplacesAnObjectWithoutAnIntactCopy(t *testing.T) {
 	require.True(t, maps.Equal(files, loadTree(t, "s3://runs")))
 }
 
-func TestSyncWaitsForOnlyOneCopy(t *testing.T) {
+func TestSyncConfirmsObjectsInBatchesOrSingly(t *testing.T) {
 	cluster := startCluster(t, nodetest.Options{StorageNodesPerSite: 1})
-	files := map[string]string{"inline": "i", "stored": strings.Repeat("s", 100_000)}
+	files := map[string]string{"empty": "", "inline": "i", "stored": strings.Repeat("s", 100_000), "lost": strings.Repeat("l", 100_000)}
 	line := "sync " + writeTree(t, files) + " s3://runs/"
 	requireSuccess(t, "mb", "s3://runs")
 	runLine(t, line)
-	cluster.Links.SetRoundTrip(100 * time.Millisecond)
-	direct := newDirectClient(t, cluster.EastURL, cluster.AccessKey, cluster.SecretKey)
-	for key := range files {
-		require.Eventually(t, func() bool {
-			all, allErr := direct.StatObject(t.Context(), "runs", key)
-			first, firstErr := direct.StatAnyCopy(t.Context(), "runs", key)
-			return allErr == nil && firstErr == nil && len(all.Copies) == 2 && len(first.Copies) == 1
-		}, clustertest.Timeout, time.Millisecond, key)
+	for _, allowedPath := range []string{"/stat", "/stat/confirmed"} {
+		interceptRequests(t, cluster, func(request *http.Request) bool {
+			return request.URL.Query().Has("list-type") || strings.HasSuffix(request.URL.Path, allowedPath)
+		})
+		runLine(t, line)
 	}
-	interceptRequests(t, cluster, func(request *http.Request) bool {
-		return request.URL.Query().Has("list-type") || request.URL.Query().Has("any_copy")
-	})
-	runLine(t, line)
+
+	direct, err := client.New(client.Config{Endpoints: []string{cluster.EastURL}, AccessKey: cluster.AccessKey, SecretKey: cluster.SecretKey, DisableRetries: true})
+	require.NoError(t, err)
+	defer direct.Close()
+	damageCopies(t, cluster, files["lost"])
+	_, _, err = direct.GetObject(t.Context(), "runs", "lost")
+	require.Error(t, err)
+	listKeys := func(user *client.Client) (keys []string) {
+		objects, err := user.ListConfirmedObjects(t.Context(), "runs", []string{"", "\xff", "absent", "empty", "inline", "lost", "stored"})
+		require.NoError(t, err)
+		for _, object := range objects {
+			require.EqualValues(t, len(files[object.Key]), object.Size)
+			keys = append(keys, object.Key)
+		}
+		return keys
+	}
+	require.Equal(t, []string{"empty", "inline", "stored"}, listKeys(direct))
+	t.Setenv("MOBULA_ENDPOINTS", cluster.EastURL)
+	stranger := decodeLines[api.UserCredentials](t, runLine(t, "admin user add stranger --json"))[0]
+	require.Empty(t, listKeys(newDirectClient(t, cluster.EastURL, stranger.AccessKey, stranger.SecretKey)))
+	_, err = direct.ListConfirmedObjects(t.Context(), "runs", make([]string, api.MaxConfirmedKeyCount+1))
+	require.ErrorContains(t, err, "expected at most 1000")
 }

@@ -29,7 +29,7 @@ or if SRC has no file to copy.`,
 	return command
 }
 
-// synchronize copies with one listing of the destination in place of a request for each new file.
+// synchronize copies with one listing of the destination in place of a request for each file.
 func (c *copier) synchronize(source, destination string) error {
 	to, _ := parseURL(destination)
 	to = to.asPrefix()
@@ -48,6 +48,8 @@ func (c *copier) synchronize(source, destination string) error {
 			}
 			c.destinationKeys[object.Key] = true
 		}
+		c.confirmations = startConfirmationBatcher(c.ctx, c.client, to.bucket)
+		defer c.confirmations.stop()
 	}
 	if !c.deletesExtras {
 		return c.copyPaths(source, destination)

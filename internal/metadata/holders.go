@@ -13,8 +13,7 @@ import (
 )
 
 // ListRecordHolders returns the live replicas that confirm, before ctx ends, that they hold an inline object's record with intact bytes.
-// It calls onConfirmed concurrently, for each as it answers.
-func (c *Client) ListRecordHolders(ctx context.Context, bucket *metadatapb.BucketRef, object *metadatapb.Object, onConfirmed func(rpc.NodeID)) []rpc.NodeID {
+func (c *Client) ListRecordHolders(ctx context.Context, bucket *metadatapb.BucketRef, object *metadatapb.Object) []rpc.NodeID {
 	keys := &metadatapb.KeyList{Keys: []*metadatapb.NamedKey{{Bucket: bucket, Key: object.Key}}}
 	query := &metadatapb.Query{Shard: c.ComputeShard(bucket.Id, object.Key), MinimumIndex: object.Index, Operation: &metadatapb.Query_GetObjects{GetObjects: keys}}
 	holdsRecord := func(node rpc.NodeID) bool {
@@ -35,8 +34,6 @@ func (c *Client) ListRecordHolders(ctx context.Context, bucket *metadatapb.Bucke
 		calls.Go(func() {
 			if !c.member.IsLive(node) || !holdsRecord(node) {
 				replicas[index] = 0
-			} else {
-				onConfirmed(node)
 			}
 		})
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
-	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 // duplicateBlob returns a new blob with the bytes of source. It has copies even if source is inline, because only those can be salvaged.
@@ -30,20 +29,12 @@ func (c *copySet) duplicateBlob(ctx context.Context, source *blobpb.Blob) (*blob
 }
 
 // listInlineHolders returns, for each data site, a metadata node that confirms that it holds the bytes of an inline object.
-func (s *Service) listInlineHolders(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object, onConfirmed func()) (nodes []*clusterpb.Node) {
+func (s *Service) listInlineHolders(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object) (nodes []*clusterpb.Node) {
 	clusterMap := s.Member.GetMap()
-	isInDataSite := func(id rpc.NodeID) bool {
-		return slices.Contains(clusterMap.GetDataSites(), clusterMap.GetNode(id).GetSite())
-	}
-	reportHolder := func(id rpc.NodeID) {
-		if isInDataSite(id) {
-			onConfirmed()
-		}
-	}
-	for _, id := range s.Metadata.ListRecordHolders(ctx, metadatapb.NewBucketRef(bucket), object, reportHolder) {
+	for _, id := range s.Metadata.ListRecordHolders(ctx, metadatapb.NewBucketRef(bucket), object) {
 		node := clusterMap.GetNode(id)
 		isInSite := func(other *clusterpb.Node) bool { return other.Site == node.GetSite() }
-		if isInDataSite(id) && !slices.ContainsFunc(nodes, isInSite) {
+		if slices.Contains(clusterMap.GetDataSites(), node.GetSite()) && !slices.ContainsFunc(nodes, isInSite) {
 			nodes = append(nodes, node)
 		}
 	}

@@ -97,22 +97,10 @@ func (r *objectReader) Close() error {
 
 // ListConfirmedCopies returns the nodes that confirm that they hold their copy of object.
 func (s *Service) ListConfirmedCopies(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object) []*clusterpb.Node {
-	return s.confirmCopies(ctx, bucket, object, func() {})
-}
-
-// ListFirstConfirmedCopies is ListConfirmedCopies, but waits for no node after the first confirmation.
-func (s *Service) ListFirstConfirmedCopies(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object) []*clusterpb.Node {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	return s.confirmCopies(ctx, bucket, object, cancel)
-}
-
-// confirmCopies calls onConfirmed concurrently, for each copy as its node answers.
-func (s *Service) confirmCopies(ctx context.Context, bucket *clusterpb.Bucket, object *metadatapb.Object, onConfirmed func()) []*clusterpb.Node {
 	ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
 	defer cancel()
 	if object.Blob.IsInline() {
-		return s.listInlineHolders(ctx, bucket, object, onConfirmed)
+		return s.listInlineHolders(ctx, bucket, object)
 	}
 	nodes := make([]*clusterpb.Node, len(object.Blob.Copies))
 	var group sync.WaitGroup
@@ -120,9 +108,7 @@ func (s *Service) confirmCopies(ctx context.Context, bucket *clusterpb.Bucket, o
 		group.Go(func() {
 			results, err := s.Blobs.CheckCopies(ctx, rpc.NodeID(stored.Node), []*blobpb.WriteID{stored.Id}, false)
 			if err == nil && results[0] == nil {
-				if nodes[index] = s.Member.GetMap().GetNode(rpc.NodeID(stored.Node)); nodes[index] != nil {
-					onConfirmed()
-				}
+				nodes[index] = s.Member.GetMap().GetNode(rpc.NodeID(stored.Node))
 			}
 		})
 	}

@@ -6,8 +6,8 @@
 
 **Cause.** `sync` needs one confirmed copy, and `stat` waited for every node up to `confirmationTimeout`.
 
-**Fix.** With `any_copy`, which `sync` sends, `stat` returns at the first confirmation. A gateway of version 4 ignores the parameter.
+**Fix.** The gateway waits for no node once each object has a confirmation. At first that was a parameter of `stat`, which [the batches](n888-sync-skipped-a-lost-object.md) have replaced.
 
 **Cost.** None.
 
-**Test.** `TestSyncWaitsForOnlyOneCopy`.
+**Test.** `TestConfirmationWaitsForOnlyOneCopy`.

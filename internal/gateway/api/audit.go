@@ -20,7 +20,7 @@ import (
 )
 
 // unauditedPaths change nothing that lasts, are steps of an operation that is recorded, or use auditUserBucket.
-var unauditedPaths = []string{"dry-run", "user-bucket", "shells/{id}/input", "shells/{id}", backupChunksPath}
+var unauditedPaths = []string{"dry-run", "stat/confirmed", "user-bucket", "shells/{id}/input", "shells/{id}", backupChunksPath}
 
 func (r *route) isAudited() bool {
 	return r.method != http.MethodGet && !slices.Contains(unauditedPaths, r.path)

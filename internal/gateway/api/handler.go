@@ -85,6 +85,7 @@ func (c *call) beginDeadline(routePath string) {
 func (h *handler) listRoutes() []route {
 	return slices.Concat(h.listAccessRoutes(), h.listBackupRoutes(), h.listImageRoutes(), h.listSettingRoutes(), []route{
 		{"GET", "stat", accessUser, withReply(h.statObject)},
+		{"POST", "stat/confirmed", accessUser, withBody(maxConfirmationBytes, h.listConfirmedObjects)},
 		{"PUT", "user-bucket", accessUser, withReply(h.ensureUserBucket)},
 		{"POST", "dry-run", accessUser, withBody(maxSpecBytes, h.dryRunJob)},
 		{"POST", "jobs", accessUser, withBody(maxSpecBytes, h.submitJob)},

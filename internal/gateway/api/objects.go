@@ -7,8 +7,12 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
+
+// maxConfirmationBytes allows for the longest keys with every byte escaped.
+const maxConfirmationBytes = 7 * api.MaxConfirmedKeyCount * metadata.MaxKeyBytes
 
 func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 	query := c.URL.Query()
@@ -19,12 +23,6 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 	skipCopies, err := c.parseBoolean("skip_copies")
 	if err != nil {
 		return nil, err
-	}
-	listCopies := h.objects.ListConfirmedCopies
-	if needsOneCopy, err := c.parseBoolean("any_copy"); err != nil {
-		return nil, err
-	} else if needsOneCopy {
-		listCopies = h.objects.ListFirstConfirmedCopies
 	}
 	bucket, err := h.objects.ResolveBucket(c.Context(), bucketName)
 	if err != nil {
@@ -57,11 +55,37 @@ func (h *handler) statObject(c *call) (*api.ObjectStatus, error) {
 		}
 	}
 	if !skipCopies {
-		for _, node := range listCopies(c.Context(), bucket, record) {
+		for _, node := range h.objects.ListConfirmedCopies(c.Context(), bucket, record) {
 			status.Copies = append(status.Copies, api.Copy{Site: node.Site, Node: node.Name})
 		}
 	}
 	return status, nil
+}
+
+func (h *handler) listConfirmedObjects(c *call, request *api.ConfirmationRequest) (*api.ConfirmedObjects, error) {
+	if len(request.Keys) > api.MaxConfirmedKeyCount {
+		return nil, rpc.Errorf(rpc.Invalid, "keys has %d elements; expected at most %d", len(request.Keys), api.MaxConfirmedKeyCount)
+	}
+	bucket, err := h.objects.ResolveBucket(c.Context(), request.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	var keys []string
+	var indexes []int
+	clusterMap := h.objects.Member.GetMap()
+	for index, key := range request.Keys {
+		if key != "" && len(key) <= metadata.MaxKeyBytes && clusterMap.IsAllowedNow(c.user, bucket, key, cluster.PermissionRead) {
+			keys, indexes = append(keys, key), append(indexes, index)
+		}
+	}
+	records, err := h.objects.GetConfirmedObjects(c.Context(), bucket, keys)
+	reply := &api.ConfirmedObjects{Objects: []api.ConfirmedObject{}}
+	for position, record := range records {
+		if record != nil {
+			reply.Objects = append(reply.Objects, api.ConfirmedObject{Index: indexes[position], Size: record.Blob.GetSize(), ETag: record.FormatETag()})
+		}
+	}
+	return reply, err
 }
 
 func (h *handler) ensureUserBucket(c *call) (*api.UserBucket, error) {
