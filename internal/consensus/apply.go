@@ -190,6 +190,11 @@ func (a *applier) applyBatch(d *database, entries []*raftpb.Entry) (count int, e
 		}
 		count++
 	}
+	if machine, isNormalizing := a.group.config.StateMachine.(NormalizingStateMachine); isNormalizing && isHashDue {
+		if err := machine.NormalizeRows(batch); err != nil {
+			return 0, fmt.Errorf("normalize the rows at entry %d: %w", state.index, err)
+		}
+	}
 	report.entries, report.haltReason, state.membership = entries[:count], state.haltReason, report.membership
 	if damage := d.damage.Load(); damage != nil {
 		return 0, *damage

@@ -38,6 +38,12 @@ type BatchingStateMachine interface {
 	GetBufferedSize() int
 }
 
+// NormalizingStateMachine is an optional part of a StateMachine whose replicas can store one state as different rows.
+type NormalizingStateMachine interface {
+	// NormalizeRows precedes each state hash. Once batch is committed, all replicas have equal rows until their next Apply.
+	NormalizeRows(batch *pebble.Batch) error
+}
+
 // commitDemand is how readers make the applier commit.
 type commitDemand struct {
 	// executedIndex is the last applied entry, which may be in the open batch.
@@ -158,12 +164,17 @@ func (a *applier) commitIfDue(d *database, isForced bool) error {
 	if err := writeAppliedState(a.batch, a.state); err != nil {
 		return err
 	}
-	committedBatchCount.Add(1)
-	committedRowCount.Add(int64(a.batch.Count()))
-	a.group.host.disk.tableSlots.diskPacer.recordCommit(a.batch.Len(), int(a.batch.Count()))
-	if err := a.batch.Commit(pebble.NoSync); err != nil {
+	if err := a.group.CommitBatch(a.batch); err != nil {
 		return err
 	}
 	s.publishIndex(a.state.index)
 	return nil
+}
+
+// CommitBatch commits a batch of the group's database. Apart from the applier, only a view of a NormalizingStateMachine calls it.
+func (g *Group) CommitBatch(batch *pebble.Batch) error {
+	committedBatchCount.Add(1)
+	committedRowCount.Add(int64(batch.Count()))
+	g.host.disk.tableSlots.diskPacer.recordCommit(batch.Len(), int(batch.Count()))
+	return batch.Commit(pebble.NoSync)
 }

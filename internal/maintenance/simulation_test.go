@@ -98,7 +98,7 @@ func (s *simulation) applyMutation(ticket *blobpb.WriteID, mutation *metadatapb.
 }
 
 func (s *simulation) runQuery(query *metadatapb.Query) *metadatapb.Answer {
-	answer, _, err := shard.RunQuery(s.t.Context(), s.database, query)
+	answer, _, err := s.machine.RunQuery(s.t.Context(), s.database, query)
 	require.NoError(s.t, err)
 	return answer
 }

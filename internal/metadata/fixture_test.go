@@ -38,8 +38,12 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, shardCount uint32, roundTrip time.Duration) *fixture {
+	return newFixtureWithOptions(t, clustertest.Options{ShardCount: shardCount, RoundTrip: roundTrip})
+}
+
+func newFixtureWithOptions(t testing.TB, options clustertest.Options) *fixture {
 	f := &fixture{t: t}
-	f.Cluster = clustertest.New(t, clustertest.Options{ShardCount: shardCount, GatewaysPerSite: 1, RoundTrip: roundTrip, Setup: func(node *clustertest.Node) {
+	options.GatewaysPerSite, options.Setup = 1, func(node *clustertest.Node) {
 		if node.Host != nil {
 			records := NewClient(node.Member, node.Logger)
 			node.AddCleanup(records.Close)
@@ -48,7 +52,8 @@ func newFixture(t testing.TB, shardCount uint32, roundTrip time.Duration) *fixtu
 			node.AddCleanup(server.Close)
 			f.servers.Store(node.Name, server)
 		}
-	}})
+	}
+	f.Cluster = clustertest.New(t, options)
 	f.east, f.west = f.newClient(clustertest.East), f.newClient(clustertest.West)
 	f.ctx = f.newContext(clustertest.Timeout)
 	require.NoError(t, f.east.ReportProgress(f.ctx))

@@ -54,8 +54,11 @@ type Server struct {
 	// replicas is indexed by shard; an element is nil without a local replica.
 	replicas  []atomic.Pointer[replica]
 	fillMutex wait.Mutex
-	scans     *scanLimiter
-	cancelJob shard.JobCanceller
+	// unpackMutex lets one replica at a time unpack results in the background, into unpackedRun.
+	unpackMutex wait.Mutex
+	unpackedRun shard.UnpackedRun
+	scans       *scanLimiter
+	cancelJob   shard.JobCanceller
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -73,6 +76,8 @@ type replica struct {
 	machine  *replicaMachine
 	resolver *resolver
 	cancel   context.CancelFunc
+	// unpackMutex keeps queries from unpacking the same results at once.
+	unpackMutex wait.Mutex
 
 	gate, reconciliationGate *credit.Gate
 }
@@ -176,6 +181,7 @@ func (s *Server) startReplica(ctx context.Context, shardID uint32) error {
 	s.goroutines.Go(func() { local.resolver.run(ctx) })
 	s.goroutines.Go(func() { s.expireHolds(ctx, local) })
 	s.goroutines.Go(func() { s.fillKeyFilters(ctx, local) })
+	s.goroutines.Go(func() { s.unpackResults(ctx, local) })
 	s.goroutines.Go(func() { s.runCleanup(ctx, local) })
 	return nil
 }
@@ -255,6 +261,15 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 	if err != nil {
 		return nil, err
 	}
+	answer, err := s.answerQuery(ctx, from, local, query)
+	if _, isPacked := errors.AsType[*shard.PackedResultsError](err); isPacked {
+		return s.answerAfterUnpacking(ctx, from, local, query, err)
+	}
+	return answer, err
+}
+
+// answerQuery may fail with shard.PackedResultsError.
+func (s *Server) answerQuery(ctx context.Context, from rpc.NodeID, local *replica, query *metadatapb.Query) (*metadatapb.Answer, error) {
 	releaseJobPage, err := s.scans.acquireJobPage(ctx, query)
 	if err != nil {
 		return nil, err
@@ -278,7 +293,7 @@ func (s *Server) handleQuery(ctx context.Context, from rpc.NodeID, query *metada
 		}
 		err = s.scans.runInSlot(ctx, query, func() (err error) {
 			var cost time.Duration
-			answer, cost, err = shard.RunQuery(ctx, database, query)
+			answer, cost, err = local.machine.RunQuery(ctx, database, query)
 			held.recordRun(query, answer, cost)
 			return err
 		})
@@ -364,7 +379,7 @@ func waitForChange(ctx context.Context, changed <-chan struct{}, timeout time.Du
 
 // convertQueryError makes the client try another replica if this one cannot read its database.
 func (s *Server) convertQueryError(shardID uint32, err error) error {
-	if rpc.IsTransient(err) {
+	if _, isPacked := errors.AsType[*shard.PackedResultsError](err); isPacked || rpc.IsTransient(err) {
 		return err
 	}
 	s.logger.Error("shard replica cannot read its database", "shard", shardID, "error", err)

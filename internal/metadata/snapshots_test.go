@@ -165,7 +165,7 @@ func TestBarrierRepeatsAfterLapse(t *testing.T) {
 		isWaiting := false
 		query := &metadatapb.Query{Operation: &metadatapb.Query_WaitForMutation{WaitForMutation: ticket.ID}}
 		return server.(*Server).replicas[0].Load().group.View(f.ctx, 0, func(database *pebble.DB) error {
-			answer, _, err := shard.RunQuery(t.Context(), database, query)
+			answer, _, err := shard.NewMachine(0).RunQuery(t.Context(), database, query)
 			isWaiting = answer.GetWaiting()
 			return err
 		}) == nil && isWaiting

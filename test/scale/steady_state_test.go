@@ -170,7 +170,7 @@ func (r *steadyReplica) collectGarbage() {
 	nodes := &metadatapb.NodeList{Nodes: slices.Sorted(slices.Values(storageNodes[:]))}
 	query := &metadatapb.Query{Operation: &metadatapb.Query_ScanGarbage{ScanGarbage: nodes}}
 	for hasMore := true; hasMore; hasMore = query.Cursor != nil {
-		answer, _, err := shard.RunQuery(r.Context(), r.database, query)
+		answer, _, err := r.machine.RunQuery(r.Context(), r.database, query)
 		require.NoError(r, err)
 		for chunk := range slices.Chunk(answer.Copies, 1024) {
 			acknowledgement := &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: &metadatapb.CopyList{Copies: chunk}}

@@ -84,6 +84,8 @@ type Options struct {
 	IsLightweight bool
 	// RoundTrip is the delay between sites.
 	RoundTrip time.Duration
+	// StateHashInterval is as in consensus.Config.
+	StateHashInterval time.Duration
 	// Setup runs at each start of each node, before its member starts. It adds the servers under test.
 	Setup func(node *Node)
 }
@@ -184,6 +186,7 @@ func (c *Cluster) startNode(name, site string, roles []clusterpb.Role, disk *vfs
 	if node.HasRole(clusterpb.Role_ROLE_METADATA) {
 		node.Host, err = consensus.OpenHost(consensus.Config{
 			FS: disk, Directory: "consensus", Transport: node.Transport, DataSites: node.Member.GetDataSites, Logger: node.Logger,
+			StateHashInterval: c.options.StateHashInterval,
 		})
 		require.NoError(c.t, err)
 		node.AddCleanup(func() { require.NoError(c.t, node.Host.Close()) })

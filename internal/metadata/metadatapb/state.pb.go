@@ -1032,6 +1032,86 @@ func (x *ResultRow) GetResults() [][]byte {
 	return nil
 }
 
+// PackedBatch stands for the records and result rows of a batch that one replica has decided. Since format version 5.
+type PackedBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The element of Command.mutations that has the ResultBatch.
+	Mutation []byte `protobuf:"bytes,1,opt,name=mutation,proto3" json:"mutation,omitempty"`
+	// One for each result. Those with CODE_OK are committed.
+	ResultCodes []Code `protobuf:"varint,2,rep,packed,name=result_codes,json=resultCodes,proto3,enum=mobula.metadata.Code" json:"result_codes,omitempty"`
+	// As in each output's Object.
+	Index          uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	ModifiedUnixMs int64  `protobuf:"varint,4,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
+	ClockUnixMs    int64  `protobuf:"varint,5,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *PackedBatch) Reset() {
+	*x = PackedBatch{}
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PackedBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PackedBatch) ProtoMessage() {}
+
+func (x *PackedBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PackedBatch.ProtoReflect.Descriptor instead.
+func (*PackedBatch) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PackedBatch) GetMutation() []byte {
+	if x != nil {
+		return x.Mutation
+	}
+	return nil
+}
+
+func (x *PackedBatch) GetResultCodes() []Code {
+	if x != nil {
+		return x.ResultCodes
+	}
+	return nil
+}
+
+func (x *PackedBatch) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *PackedBatch) GetModifiedUnixMs() int64 {
+	if x != nil {
+		return x.ModifiedUnixMs
+	}
+	return 0
+}
+
+func (x *PackedBatch) GetClockUnixMs() int64 {
+	if x != nil {
+		return x.ClockUnixMs
+	}
+	return 0
+}
+
 // ResultCursor resumes a scan of results after a task.
 type ResultCursor struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1044,7 +1124,7 @@ type ResultCursor struct {
 
 func (x *ResultCursor) Reset() {
 	*x = ResultCursor{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1136,7 @@ func (x *ResultCursor) String() string {
 func (*ResultCursor) ProtoMessage() {}
 
 func (x *ResultCursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1149,7 @@ func (x *ResultCursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResultCursor.ProtoReflect.Descriptor instead.
 func (*ResultCursor) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResultCursor) GetAfterTask() []byte {
@@ -1100,7 +1180,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1192,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1205,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *KeyRange) GetBucketId() uint64 {
@@ -1180,7 +1260,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1272,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1285,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pin) GetSnapshotId() string {
@@ -1309,7 +1389,7 @@ type RetainedVersion struct {
 
 func (x *RetainedVersion) Reset() {
 	*x = RetainedVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1401,7 @@ func (x *RetainedVersion) String() string {
 func (*RetainedVersion) ProtoMessage() {}
 
 func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1414,7 @@ func (x *RetainedVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedVersion.ProtoReflect.Descriptor instead.
 func (*RetainedVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RetainedVersion) GetBucketId() uint64 {
@@ -1384,7 +1464,7 @@ type SupersededVersion struct {
 
 func (x *SupersededVersion) Reset() {
 	*x = SupersededVersion{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1476,7 @@ func (x *SupersededVersion) String() string {
 func (*SupersededVersion) ProtoMessage() {}
 
 func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1489,7 @@ func (x *SupersededVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SupersededVersion.ProtoReflect.Descriptor instead.
 func (*SupersededVersion) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SupersededVersion) GetBlobId() *blobpb.WriteID {
@@ -1438,7 +1518,7 @@ type RetainedList struct {
 
 func (x *RetainedList) Reset() {
 	*x = RetainedList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1450,7 +1530,7 @@ func (x *RetainedList) String() string {
 func (*RetainedList) ProtoMessage() {}
 
 func (x *RetainedList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1463,7 +1543,7 @@ func (x *RetainedList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainedList.ProtoReflect.Descriptor instead.
 func (*RetainedList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RetainedList) GetBlobIds() []*blobpb.WriteID {
@@ -1502,7 +1582,7 @@ type PendingWrite struct {
 
 func (x *PendingWrite) Reset() {
 	*x = PendingWrite{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1514,7 +1594,7 @@ func (x *PendingWrite) String() string {
 func (*PendingWrite) ProtoMessage() {}
 
 func (x *PendingWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1527,7 +1607,7 @@ func (x *PendingWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingWrite.ProtoReflect.Descriptor instead.
 func (*PendingWrite) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PendingWrite) GetMutation() *Mutation {
@@ -1596,7 +1676,7 @@ type PendingList struct {
 
 func (x *PendingList) Reset() {
 	*x = PendingList{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1608,7 +1688,7 @@ func (x *PendingList) String() string {
 func (*PendingList) ProtoMessage() {}
 
 func (x *PendingList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1621,7 +1701,7 @@ func (x *PendingList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingList.ProtoReflect.Descriptor instead.
 func (*PendingList) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingList) GetWrites() []*PendingWrite {
@@ -1645,7 +1725,7 @@ type GarbageLog struct {
 
 func (x *GarbageLog) Reset() {
 	*x = GarbageLog{}
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +1737,7 @@ func (x *GarbageLog) String() string {
 func (*GarbageLog) ProtoMessage() {}
 
 func (x *GarbageLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +1750,7 @@ func (x *GarbageLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GarbageLog.ProtoReflect.Descriptor instead.
 func (*GarbageLog) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GarbageLog) GetStart() uint64 {
@@ -1784,7 +1864,13 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"fileStatesJ\x04\b\x04\x10\x05\"\\\n" +
 	"\tResultRow\x125\n" +
 	"\x06naming\x18\x14 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12\x18\n" +
-	"\aresults\x18\x15 \x03(\fR\aresults\"J\n" +
+	"\aresults\x18\x15 \x03(\fR\aresults\"\xc7\x01\n" +
+	"\vPackedBatch\x12\x1a\n" +
+	"\bmutation\x18\x01 \x01(\fR\bmutation\x128\n" +
+	"\fresult_codes\x18\x02 \x03(\x0e2\x15.mobula.metadata.CodeR\vresultCodes\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
+	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12\"\n" +
+	"\rclock_unix_ms\x18\x05 \x01(\x03R\vclockUnixMs\"J\n" +
 	"\fResultCursor\x12\x1d\n" +
 	"\n" +
 	"after_task\x18\x01 \x01(\fR\tafterTask\x12\x1b\n" +
@@ -1865,7 +1951,7 @@ func file_internal_metadata_metadatapb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_metadata_metadatapb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(PinState)(0),               // 0: mobula.metadata.PinState
 	(*Header)(nil),              // 1: mobula.metadata.Header
@@ -1878,49 +1964,52 @@ var file_internal_metadata_metadatapb_state_proto_goTypes = []any{
 	(*JobState)(nil),            // 8: mobula.metadata.JobState
 	(*Reservation)(nil),         // 9: mobula.metadata.Reservation
 	(*ResultRow)(nil),           // 10: mobula.metadata.ResultRow
-	(*ResultCursor)(nil),        // 11: mobula.metadata.ResultCursor
-	(*KeyRange)(nil),            // 12: mobula.metadata.KeyRange
-	(*Pin)(nil),                 // 13: mobula.metadata.Pin
-	(*RetainedVersion)(nil),     // 14: mobula.metadata.RetainedVersion
-	(*SupersededVersion)(nil),   // 15: mobula.metadata.SupersededVersion
-	(*RetainedList)(nil),        // 16: mobula.metadata.RetainedList
-	(*PendingWrite)(nil),        // 17: mobula.metadata.PendingWrite
-	(*PendingList)(nil),         // 18: mobula.metadata.PendingList
-	(*GarbageLog)(nil),          // 19: mobula.metadata.GarbageLog
-	(*Outcome)(nil),             // 20: mobula.metadata.Outcome
-	(*UnidentifiedRequest)(nil), // 21: mobula.metadata.UnidentifiedRequest
-	(*Progress)(nil),            // 22: mobula.metadata.Progress
-	(*PhaseCount)(nil),          // 23: mobula.metadata.PhaseCount
-	(*OutputNaming)(nil),        // 24: mobula.metadata.OutputNaming
-	(*Selector)(nil),            // 25: mobula.metadata.Selector
-	(*SuffixRule)(nil),          // 26: mobula.metadata.SuffixRule
-	(*Object)(nil),              // 27: mobula.metadata.Object
-	(*blobpb.WriteID)(nil),      // 28: mobula.blob.WriteID
-	(*Mutation)(nil),            // 29: mobula.metadata.Mutation
+	(*PackedBatch)(nil),         // 11: mobula.metadata.PackedBatch
+	(*ResultCursor)(nil),        // 12: mobula.metadata.ResultCursor
+	(*KeyRange)(nil),            // 13: mobula.metadata.KeyRange
+	(*Pin)(nil),                 // 14: mobula.metadata.Pin
+	(*RetainedVersion)(nil),     // 15: mobula.metadata.RetainedVersion
+	(*SupersededVersion)(nil),   // 16: mobula.metadata.SupersededVersion
+	(*RetainedList)(nil),        // 17: mobula.metadata.RetainedList
+	(*PendingWrite)(nil),        // 18: mobula.metadata.PendingWrite
+	(*PendingList)(nil),         // 19: mobula.metadata.PendingList
+	(*GarbageLog)(nil),          // 20: mobula.metadata.GarbageLog
+	(*Outcome)(nil),             // 21: mobula.metadata.Outcome
+	(*UnidentifiedRequest)(nil), // 22: mobula.metadata.UnidentifiedRequest
+	(*Progress)(nil),            // 23: mobula.metadata.Progress
+	(*PhaseCount)(nil),          // 24: mobula.metadata.PhaseCount
+	(*OutputNaming)(nil),        // 25: mobula.metadata.OutputNaming
+	(Code)(0),                   // 26: mobula.metadata.Code
+	(*Selector)(nil),            // 27: mobula.metadata.Selector
+	(*SuffixRule)(nil),          // 28: mobula.metadata.SuffixRule
+	(*Object)(nil),              // 29: mobula.metadata.Object
+	(*blobpb.WriteID)(nil),      // 30: mobula.blob.WriteID
+	(*Mutation)(nil),            // 31: mobula.metadata.Mutation
 }
 var file_internal_metadata_metadatapb_state_proto_depIdxs = []int32{
 	3,  // 0: mobula.metadata.Header.clock_gaps:type_name -> mobula.metadata.ClockGap
 	2,  // 1: mobula.metadata.Header.fence_periods:type_name -> mobula.metadata.FencePeriod
-	20, // 2: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
+	21, // 2: mobula.metadata.Fence.outcome:type_name -> mobula.metadata.Outcome
 	5,  // 3: mobula.metadata.Fence.fingerprint:type_name -> mobula.metadata.FingerprintState
-	21, // 4: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
-	22, // 5: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
-	23, // 6: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
-	24, // 7: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
-	0,  // 8: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
-	25, // 9: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
-	12, // 10: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
-	26, // 11: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
-	27, // 12: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
-	28, // 13: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
-	28, // 14: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
-	29, // 15: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
-	17, // 16: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 4: mobula.metadata.FingerprintState.refused:type_name -> mobula.metadata.UnidentifiedRequest
+	23, // 5: mobula.metadata.Writer.progress:type_name -> mobula.metadata.Progress
+	24, // 6: mobula.metadata.JobState.counts:type_name -> mobula.metadata.PhaseCount
+	25, // 7: mobula.metadata.ResultRow.naming:type_name -> mobula.metadata.OutputNaming
+	26, // 8: mobula.metadata.PackedBatch.result_codes:type_name -> mobula.metadata.Code
+	0,  // 9: mobula.metadata.Pin.state:type_name -> mobula.metadata.PinState
+	27, // 10: mobula.metadata.Pin.selectors:type_name -> mobula.metadata.Selector
+	13, // 11: mobula.metadata.Pin.key_ranges:type_name -> mobula.metadata.KeyRange
+	28, // 12: mobula.metadata.Pin.sidecar_rules:type_name -> mobula.metadata.SuffixRule
+	29, // 13: mobula.metadata.RetainedVersion.object:type_name -> mobula.metadata.Object
+	30, // 14: mobula.metadata.SupersededVersion.blob_id:type_name -> mobula.blob.WriteID
+	30, // 15: mobula.metadata.RetainedList.blob_ids:type_name -> mobula.blob.WriteID
+	31, // 16: mobula.metadata.PendingWrite.mutation:type_name -> mobula.metadata.Mutation
+	18, // 17: mobula.metadata.PendingList.writes:type_name -> mobula.metadata.PendingWrite
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_state_proto_init() }
@@ -1936,7 +2025,7 @@ func file_internal_metadata_metadatapb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_state_proto_rawDesc), len(file_internal_metadata_metadatapb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

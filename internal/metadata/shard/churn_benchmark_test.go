@@ -108,7 +108,7 @@ func BenchmarkApplyChurn(b *testing.B) {
 			_, err := r.machine.Apply(r.batch, index, encodeMessage(b, &metadatapb.Command{Version: FormatVersion, Clock: clock}))
 			require.NoError(b, err)
 			nodes := &metadatapb.NodeList{Nodes: []uint32{1, 2, 3, 4, 5, 6}}
-			answer, _, err := RunQuery(b.Context(), database, &metadatapb.Query{Operation: &metadatapb.Query_ScanGarbage{ScanGarbage: nodes}})
+			answer, _, err := r.machine.RunQuery(b.Context(), database, &metadatapb.Query{Operation: &metadatapb.Query_ScanGarbage{ScanGarbage: nodes}})
 			require.NoError(b, err)
 			request := &metadatapb.CopyList{Copies: answer.Copies}
 			applyMutations(writerCount+1, []*metadatapb.Mutation{{Operation: &metadatapb.Mutation_AcknowledgeGarbage{AcknowledgeGarbage: request}}})

@@ -95,7 +95,7 @@ func (f *keyFilters) addKey(key []byte) {
 func (m *Machine) rotateFilters() {
 	f := m.filters
 	if f.next != nil && f.next.isComplete.Load() {
-		f.current, f.next = f.next, nil
+		m.setFilters(f.next, nil)
 	}
 	if f.next != nil || f.lookupCount < minFilterLookupCount || f.current != nil && f.current.keyCount.Load() < int64(len(f.current.words))*keysPerWord {
 		return
@@ -107,7 +107,14 @@ func (m *Machine) rotateFilters() {
 	m.scanPrefix([]byte{tableBucket}, func(key, value []byte) {
 		objectCount += decodeRow[metadatapb.BucketState](&m.rowReader, key, value).ObjectCount
 	})
-	f.next = newKeyFilter(max(objectCount+objectCount/2+3*fenceCount, minFilterCapacity))
+	m.setFilters(f.current, newKeyFilter(max(objectCount+objectCount/2+3*fenceCount, minFilterCapacity)))
+}
+
+// setFilters excludes UnpackedRun.CommitChunk, so each of its rows either precedes next or is added to it.
+func (m *Machine) setFilters(current, next *KeyFilter) {
+	m.packed.mutex.Lock()
+	defer m.packed.mutex.Unlock()
+	m.filters.current, m.filters.next = current, next
 }
 
 // FillKeyFilter adds some keys from cursor on to filter, and returns the next cursor, or nil once filter is

@@ -40,6 +40,7 @@ const (
 	tableJobState         = 't'
 	tableReservation      = 'R'
 	tableResult           = 'r'
+	tablePackedBatch      = 'P'
 	tablePeriodFence      = 'E'
 	tableFence            = 'F'
 	tableFenceExpiry      = 'G'

@@ -21,7 +21,7 @@
 // # Concurrency
 //
 // Load, Apply, FinishBatch and Publish run on one goroutine. Memory holds only what Load rebuilds from the rows.
-// Queries read the database and Published, and never the Machine.
+// Queries read the database, Published and the list of packed batches, which packed_results.go describes.
 //
 // # Layout
 //
@@ -64,6 +64,7 @@
 //	I owner state <name> time job  empty: a listing with these filters has the job; I alone: all jobs are indexed
 //	t job                          JobState
 //	R number [s]                   Reservation
+//	P number                       PackedBatch: rows of o and r that this replica has not written yet
 //	r <job> phase task             ResultRow, under its first task; a TaskResult in format version 1
 //	r <job> 2^31 publication       empty: the job has published this file
 //	r <job> ^phase chunk           a chunk of the bitmap of the ordinals that have a result
@@ -88,6 +89,8 @@ type Machine struct {
 	shard uint32
 	// FilterBegun receives a value after Published.IncompleteFilter has changed.
 	FilterBegun chan struct{}
+	// BatchPacked receives a value after ListPackedPhases has gained a batch.
+	BatchPacked chan struct{}
 	// CancelJob must be set before Apply.
 	CancelJob JobCanceller
 	// ShardCount divides the memory for cached rows. It is read by Load.
@@ -100,6 +103,9 @@ type Machine struct {
 	nonce  uint64
 	// unlinkedPartCount counts the parts of removed uploads.
 	unlinkedPartCount int
+	// deliveredMutation is the command's current mutation as it is encoded, and deliveredBatch its batch of results or nil.
+	deliveredMutation []byte
+	deliveredBatch    *metadatapb.ResultBatch
 
 	// cache holds the rows that most commands update; each is written once for a batch, so Apply reads them only from here.
 	cache     map[string]*cachedRow
@@ -116,6 +122,8 @@ type Machine struct {
 	deferredItemCount int
 	pending           pendingTable
 	reservationTable
+	packed               packedTable
+	minPackedResultCount int
 	// exclusivePrefixes is the only state that Load does not rebuild.
 	exclusivePrefixes []exclusivePrefix
 	// oldestCompletionMs is the time in the first row of tableCompletionExpiry, or math.MaxInt64.
@@ -158,7 +166,10 @@ type cachedRow struct {
 // NewMachine returns the state machine of shard. Load must run before Apply.
 func NewMachine(shard uint32) *Machine {
 	changed := make(chan struct{})
-	return &Machine{shard: shard, FilterBegun: make(chan struct{}, 1), changed: changed, published: Published{HoldsChanged: changed}}
+	m := &Machine{shard: shard, FilterBegun: make(chan struct{}, 1), changed: changed, published: Published{HoldsChanged: changed}}
+	m.BatchPacked, m.minPackedResultCount = make(chan struct{}, 1), defaultMinPackedResultCount
+	m.packed.phases.Store(new([]packedPhase))
+	return m
 }
 
 // Load rebuilds the in-memory state from reader.
@@ -174,6 +185,7 @@ func (m *Machine) Load(reader pebble.Reader) error {
 		}
 	}
 	m.exclusivePrefixes = nil
+	m.loadPackedBatches()
 	m.loadPins()
 	m.loadDeferred()
 	m.loadPending()
@@ -245,6 +257,7 @@ func (m *Machine) GetBufferedSize() int { return len(m.buffer.data) }
 
 // Publish makes the state as of appliedIndex visible to GetPublished.
 func (m *Machine) Publish(appliedIndex uint64) {
+	m.packed.publishBatches()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.published.AppliedIndex, m.published.CleanupRevision = appliedIndex, m.cleanupRevision
@@ -306,9 +319,12 @@ func (m *Machine) putUncachedRow(key []byte, value row) {
 	if key[0] == tableObject {
 		m.recordObjectWrite(key)
 	}
+	m.bufferRow(key, value)
+}
+
+func (m *Machine) bufferRow(key []byte, value row) {
 	m.filters.addKey(key)
-	_, err := value.MarshalToSizedBufferVT(m.buffer.addRow(key, value.SizeVT(), false))
-	m.recordError(err)
+	m.recordError(m.buffer.addMessage(key, value))
 }
 
 func (m *Machine) putValue(key, value []byte) {
@@ -323,6 +339,7 @@ func (m *Machine) deleteRow(key []byte) {
 }
 
 func (m *Machine) deleteRows(prefix []byte) {
+	m.prepareRead(prefix, computePrefixEnd(prefix))
 	m.flushBuffer()
 	m.recordError(m.batch.DeleteRange(prefix, computePrefixEnd(prefix), nil))
 }

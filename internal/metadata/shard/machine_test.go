@@ -75,7 +75,7 @@ func TestDamagedRowIsNotAbsent(t *testing.T) {
 		{Operation: &metadatapb.Query_ListObjects{ListObjects: &metadatapb.ListObjects{Bucket: bucket}}},
 		{Operation: &metadatapb.Query_ScanTable{ScanTable: metadatapb.Table_TABLE_BLOBS}},
 	} {
-		_, _, err := RunQuery(t.Context(), r.database, query)
+		_, _, err := r.machine.RunQuery(t.Context(), r.database, query)
 		require.Equal(t, rpc.Corrupt, rpc.GetCode(err), "query %v", query)
 	}
 	_, err := r.machine.Apply(r.batch, 1, encodeMessage(t, newCommand(t, 1, newPut(1, "key"))))

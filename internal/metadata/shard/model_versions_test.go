@@ -213,7 +213,7 @@ func TestBlobScanFindsVersionsThatMoveBetweenPages(t *testing.T) {
 				w.sendDeletion("", nil)
 			}
 			w.commitBatch()
-			answer, _, err := RunQuery(t.Context(), w.database, query)
+			answer, _, err := w.machine.RunQuery(t.Context(), w.database, query)
 			require.NoError(t, err)
 			for _, record := range answer.Blobs {
 				keys[record.Key] = true

@@ -28,6 +28,7 @@ func (m *Machine) applyMutation(commandWriter uint64, isWriterRefused bool, enco
 	if err != nil {
 		return &metadatapb.Outcome{Code: metadatapb.Code_CODE_INVALID, Message: err.Error()}
 	}
+	m.deliveredMutation, m.deliveredBatch = encoded, mutation.GetCommitBatch()
 	if commandWriter == 0 && mutation.GetEndHold() != nil {
 		return m.endHold(mutation.GetEndHold())
 	}

@@ -93,9 +93,7 @@ func (m *Machine) putObject(reference *metadatapb.BucketRef, object *metadatapb.
 // replaceObject makes object the current version. key is its key in tableObject, and current is that row or nil.
 func (m *Machine) replaceObject(reference *metadatapb.BucketRef, key []byte, current, object *metadatapb.Object) {
 	bucket := m.getBucket(reference.Id, true)
-	if object.ModifiedUnixMs < m.header.ClockUnixMs && m.HasVersion(format.Version4) {
-		object.ClockUnixMs = m.header.ClockUnixMs
-	}
+	m.setObjectClock(object)
 	if object.FirstIndex = 0; isVersioned(reference, bucket) {
 		if object.Lock == nil { // A staged write has its lock already.
 			object.Lock = m.deriveLock(reference, object)
@@ -110,9 +108,20 @@ func (m *Machine) replaceObject(reference *metadatapb.BucketRef, key []byte, cur
 	}
 	object.Index, object.Lock = m.index, nil
 	m.putUncachedRow(key, object)
-	m.linkCopies(object.Blob.Copies, key)
+	m.linkBlob(bucket, key, object.Blob)
+}
+
+func (m *Machine) setObjectClock(object *metadatapb.Object) {
+	if object.ModifiedUnixMs < m.header.ClockUnixMs && m.HasVersion(format.Version4) {
+		object.ClockUnixMs = m.header.ClockUnixMs
+	}
+}
+
+// linkBlob counts the new object at key of tableObject in a bucket without versions, and indexes its copies.
+func (m *Machine) linkBlob(bucket *metadatapb.BucketState, key []byte, blob *blobpb.Blob) {
+	m.linkCopies(blob.Copies, key)
 	bucket.ObjectCount++
-	bucket.ObjectBytes += object.Blob.Size
+	bucket.ObjectBytes += blob.Size
 }
 
 func (m *Machine) deleteObject(mutation *metadatapb.Mutation, request *metadatapb.DeleteObject) *metadatapb.Outcome {

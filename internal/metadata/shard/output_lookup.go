@@ -25,12 +25,13 @@ type exclusivePrefix struct {
 }
 
 // withOutputLookup calls use with a function that returns the row in tableObject of an output of batch that is not committed.
+// That function is nil if no such output has a row.
 func (m *Machine) withOutputLookup(bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch, use func(getObject func(key []byte) *metadatapb.Object)) {
 	if bucket == nil {
 		use(nil)
 		return
 	}
-	prefix := makeKey(tableObject, bucket.Id, batch.Naming.GetKeyPrefix())
+	prefix := makeOutputPrefix(batch)
 	position := slices.IndexFunc(m.exclusivePrefixes, func(known exclusivePrefix) bool {
 		return known.jobID == batch.JobId && known.phase == batch.Phase && bytes.Equal(known.prefix, prefix)
 	})
@@ -38,7 +39,7 @@ func (m *Machine) withOutputLookup(bucket *metadatapb.BucketRef, batch *metadata
 	if isExclusive {
 		// The entry is absent while the batch writes, so that only other writes remove it for good.
 		m.exclusivePrefixes = slices.Delete(m.exclusivePrefixes, position, position+1)
-		use(func([]byte) *metadatapb.Object { return nil })
+		use(nil)
 	} else {
 		m.withObjectSeeker(prefix, func(objects *objectSeeker) {
 			isExclusive = !objects.iterator.First()
@@ -51,9 +52,20 @@ func (m *Machine) withOutputLookup(bucket *metadatapb.BucketRef, batch *metadata
 	}
 }
 
+func makeOutputPrefix(batch *metadatapb.ResultBatch) []byte {
+	return makeKey(tableObject, batch.Naming.GetBucketId(), batch.Naming.GetKeyPrefix())
+}
+
 // recordObjectWrite accompanies every write of a row in tableObject.
 func (m *Machine) recordObjectWrite(key []byte) {
 	m.exclusivePrefixes = slices.DeleteFunc(m.exclusivePrefixes, func(known exclusivePrefix) bool { return bytes.HasPrefix(key, known.prefix) })
+}
+
+// recordPrefixWrite is recordObjectWrite for any keys that start with prefix.
+func (m *Machine) recordPrefixWrite(prefix []byte) {
+	m.exclusivePrefixes = slices.DeleteFunc(m.exclusivePrefixes, func(known exclusivePrefix) bool {
+		return bytes.HasPrefix(prefix, known.prefix) || bytes.HasPrefix(known.prefix, prefix)
+	})
 }
 
 // objectSeeker looks up mostly ascending keys of tableObject in one pass of an iterator, which is cheaper than point lookups.
@@ -71,6 +83,9 @@ func (r *rowReader) withObjectSeeker(prefix []byte, use func(*objectSeeker)) {
 
 // getObject returns the object at key, or nil. The caller may have written the keys that it has looked up before.
 func (s *objectSeeker) getObject(key []byte) *metadatapb.Object {
+	if !s.reader.prepareRead(key, nil) {
+		return nil
+	}
 	if bytes.Compare(key, s.highestKey) <= 0 {
 		return getRow[metadatapb.Object](s.reader, key)
 	}

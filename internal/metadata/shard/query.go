@@ -34,13 +34,16 @@ type queryRun struct {
 
 // RunQuery answers query from one consistent state of database. It stops when ctx ends.
 // cost is the estimated CPU time of the rows that a scan has examined, also after an error.
-func RunQuery(ctx context.Context, database *pebble.DB, query *metadatapb.Query) (_ *metadatapb.Answer, cost time.Duration, _ error) {
+// It is safe for concurrent use, and may fail with PackedResultsError.
+func (m *Machine) RunQuery(ctx context.Context, database *pebble.DB, query *metadatapb.Query) (_ *metadatapb.Answer, cost time.Duration, _ error) {
 	run := &queryRun{rowReader: rowReader{reader: database, err: ctx.Err()}, ctx: ctx, query: query, answer: &metadatapb.Answer{}}
 	if keys := query.GetGetObjects(); keys != nil {
+		// A batch that is packed later is concurrent with the lookups.
+		run.beforeRead = rejectPackedReads(*m.packed.phases.Load())
 		run.getObjects(database, keys.Keys)
 	} else {
-		snapshot := database.NewSnapshot()
-		run.reader = snapshot
+		snapshot, phases := m.packed.takeSnapshot(database)
+		run.reader, run.beforeRead = snapshot, rejectPackedReads(phases)
 		run.dispatchQuery()
 		run.recordError(snapshot.Close())
 	}

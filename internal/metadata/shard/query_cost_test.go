@@ -43,7 +43,8 @@ func (w *batchWriter) scanTasks(request *metadatapb.ScanResults) (tasks []string
 	request.JobId = "job"
 	query := &metadatapb.Query{Shard: testShard, Operation: &metadatapb.Query_ScanResults{ScanResults: request}}
 	for len(costs) == 0 || len(query.Cursor) > 0 {
-		answer, cost, err := RunQuery(w.t.Context(), w.database, query)
+		w.unpackAll()
+		answer, cost, err := w.machine.RunQuery(w.t.Context(), w.database, query)
 		require.NoError(w.t, err)
 		for _, result := range answer.Results {
 			tasks = append(tasks, string(result.Task))
@@ -117,7 +118,8 @@ func TestScanStopsWhenItsCallerHasGone(t *testing.T) {
 		{Operation: &metadatapb.Query_ScanResults{ScanResults: &metadatapb.ScanResults{JobId: "job", ReadPartition: new(uint32(2))}}},
 		{Operation: &metadatapb.Query_ScanTable{ScanTable: metadatapb.Table_TABLE_BLOBS}},
 	} {
-		_, cost, err := RunQuery(&expiringContext{t.Context(), 2}, w.database, query)
+		w.unpackAll()
+		_, cost, err := w.machine.RunQuery(&expiringContext{t.Context(), 2}, w.database, query)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.Less(t, cost, maxFirstResultPageCost/4)
 	}

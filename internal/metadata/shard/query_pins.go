@@ -57,7 +57,7 @@ func (q *queryRun) getPinned(pin *metadatapb.Pin, keys []*metadatapb.NamedKey) {
 	// The upper bound keeps a seek from stepping over the deleted objects after the last key.
 	namedPrefix, last := makeKey(tablePinKey, pin.Number, ""), q.answer.Pinned[indexes[len(keys)-1]]
 	q.withIterator(namedPrefix, computePrefixEnd(namedPrefix), func(named *pebble.Iterator) {
-		q.withIterator([]byte{tableObject}, makeKey(tableObject, last.BucketId, last.Key+"\x00"), func(current *pebble.Iterator) {
+		q.withUnpreparedIterator([]byte{tableObject}, makeKey(tableObject, last.BucketId, last.Key+"\x00"), func(current *pebble.Iterator) {
 			objects, selectors := objectSeeker{reader: &q.rowReader, iterator: current}, selectorSet{selectors: pin.Selectors}
 			for _, index := range indexes {
 				if q.addCost(ScannedRowCost + selectors.takeCost()); q.err != nil {
@@ -202,7 +202,7 @@ type pinScan struct {
 // visit returns false. pinned is nil for a candidate that is not in the snapshot, and valid only during the call.
 func (s *pinScan) visitKeys(cursor []byte, visit func(key []byte, pinned *metadatapb.PinnedObject) bool) {
 	retainedPrefix, namedPrefix := makeKey(tablePinRetained, s.pin.Number, ""), makeKey(tablePinKey, s.pin.Number, "")
-	s.withTableIterator(tableObject, func(objects *pebble.Iterator) {
+	s.withUnpreparedIterator([]byte{tableObject}, []byte{tableObject + 1}, func(objects *pebble.Iterator) {
 		s.withIterator(retainedPrefix, computePrefixEnd(retainedPrefix), func(retained *pebble.Iterator) {
 			s.withIterator(namedPrefix, computePrefixEnd(namedPrefix), func(named *pebble.Iterator) {
 				s.withTableIterator(tableSuperseded, func(superseded *pebble.Iterator) {
@@ -236,7 +236,7 @@ func (s *pinScan) visitNamedKeys(upper []byte, visit func([]byte, *metadatapb.Pi
 			break
 		}
 		s.seekTables(key)
-		if !visit(key, s.consumeKey(key, &selectorSet{})) {
+		if !s.prepareRead(key, nil) || !visit(key, s.consumeKey(key, &selectorSet{})) {
 			return false
 		}
 	}
@@ -244,6 +244,7 @@ func (s *pinScan) visitNamedKeys(upper []byte, visit func([]byte, *metadatapb.Pi
 }
 
 func (s *pinScan) visitRange(lower, upper []byte, selectors *selectorSet, visit func([]byte, *metadatapb.PinnedObject) bool) bool {
+	s.prepareRead(lower, upper)
 	s.seekTables(lower)
 	s.seekSuperseded(makeKey(tableSuperseded, parseNumber(lower), escapeString(string(lower[numberKeySize:]))))
 	var key []byte

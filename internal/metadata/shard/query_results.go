@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -206,7 +208,8 @@ func (q *queryRun) addOutputs() {
 	slices.SortFunc(results, func(first, second *metadatapb.TaskResult) int {
 		return cmp.Or(cmp.Compare(first.OutputBucketId, second.OutputBucketId), strings.Compare(first.OutputKey, second.OutputKey))
 	})
-	q.withObjectSeeker([]byte{tableObject}, func(objects *objectSeeker) {
+	q.withUnpreparedIterator([]byte{tableObject}, []byte{tableObject + 1}, func(iterator *pebble.Iterator) {
+		objects := objectSeeker{reader: &q.rowReader, iterator: iterator}
 		for _, result := range results {
 			output := objects.getObject(makeKey(tableObject, result.OutputBucketId, result.OutputKey))
 			if blobpb.IsSameWrite(output.GetBlob().GetId(), result.OutputBlobId) {

@@ -34,7 +34,7 @@ func TestGlobsWithOnePrefixShareOneScan(t *testing.T) {
 	runScan := func(query *metadatapb.Query, visit func(*metadatapb.Answer)) {
 		var totalCost time.Duration
 		for isFirst := true; isFirst || query.Cursor != nil; isFirst = false {
-			answer, cost, err := RunQuery(t.Context(), w.database, query)
+			answer, cost, err := w.machine.RunQuery(t.Context(), w.database, query)
 			require.NoError(t, err)
 			require.Equal(t, metadatapb.Code_CODE_OK, answer.Code, answer.Message)
 			require.Less(t, cost, 2*maxPageCost)

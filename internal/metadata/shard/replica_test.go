@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,6 +24,7 @@ type testReplica struct {
 	database *pebble.DB
 	machine  *Machine
 	batch    *pebble.Batch
+	run      UnpackedRun
 }
 
 type silentLogger struct{ pebble.Logger }
@@ -44,7 +46,23 @@ func (r *testReplica) commitBatch() {
 	}
 	require.NoError(r.t, r.batch.Commit(pebble.NoSync))
 	require.NoError(r.t, r.batch.Close())
-	r.batch = r.database.NewIndexedBatch()
+	if r.batch = r.database.NewIndexedBatch(); r.machine != nil {
+		r.machine.packed.publishBatches()
+	}
+}
+
+func commitWithoutSync(batch *pebble.Batch) error { return batch.Commit(pebble.NoSync) }
+
+// unpackPhase unpacks the committed batches of phase as a query does.
+func (r *testReplica) unpackPhase(phase PackedPhaseID) {
+	run := &r.run
+	for isFull := true; isFull; {
+		var err error
+		isFull, err = run.ReadBatches(r.machine, r.database, phase)
+		for require.NoError(r.t, err); !run.IsEmpty(); {
+			require.NoError(r.t, run.CommitChunk(r.database, commitWithoutSync))
+		}
+	}
 }
 
 func (r *testReplica) restartMachine() {
@@ -70,15 +88,27 @@ func (r *testReplica) applyCommand(index uint64, command *metadatapb.Command) []
 func (r *testReplica) runQuery(query *metadatapb.Query) (pages []*metadatapb.Answer) {
 	r.commitBatch()
 	for query.Shard = testShard; len(pages) == 0 || query.Cursor != nil; {
-		answer, _, err := RunQuery(r.t.Context(), r.database, query)
+		answer, _, err := r.machine.RunQuery(r.t.Context(), r.database, query)
+		if packed, isPacked := errors.AsType[*PackedResultsError](err); isPacked {
+			r.unpackPhase(packed.Phase)
+			continue
+		}
 		require.NoError(r.t, err)
 		pages, query.Cursor = append(pages, answer), answer.Cursor
 	}
 	return pages
 }
 
-func (r *testReplica) dumpRows(lower, upper byte) map[string]string {
+func (r *testReplica) unpackAll() {
 	r.commitBatch()
+	for _, phase := range r.machine.ListPackedPhases() {
+		r.unpackPhase(phase)
+	}
+}
+
+// dumpRows returns the rows of a range of tables, without packed batches.
+func (r *testReplica) dumpRows(lower, upper byte) map[string]string {
+	r.unpackAll()
 	rows, reader := map[string]string{}, rowReader{reader: r.database}
 	reader.scanRange([]byte{lower}, []byte{upper + 1}, func(key, value []byte) bool {
 		rows[string(key)] = string(value)

@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/format"
@@ -24,9 +23,6 @@ const (
 	MaxBatchResultCount = 512
 	// bitmapChunkSize is the size in bytes of one row of a bitmap.
 	bitmapChunkSize = 256
-	// A row holds the tasks of one block of positionsPerBlock positions. A list of inputs runs in the order of its
-	// keys, so its rows would otherwise all overlap, and each page of a scan would read all of them.
-	positionsPerBlock = 1 << 16
 )
 
 func validateBatch(bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch) error {
@@ -53,19 +49,25 @@ func (m *Machine) commitBatch(bucket *metadatapb.BucketRef, batch *metadatapb.Re
 		return newOutcome(metadatapb.Code_CODE_JOB_CLOSED)
 	}
 	w := newBatchApplier(m, bucket, batch, state)
-	defer resultBuffers.Put(w.rowBuffer)
 	outcome := &metadatapb.Outcome{ResultCodes: make([]metadatapb.Code, len(batch.Results))}
 	m.withOutputLookup(bucket, batch, func(getObject func([]byte) *metadatapb.Object) {
+		w.getObject = getObject
+		w.isPacked = bucket != nil && getObject == nil && !isVersioned(bucket, m.getBucket(bucket.Id, false)) && m.mayPackBatch(batch)
+		if w.isPacked {
+			m.recordPrefixWrite(makeOutputPrefix(batch))
+		}
 		for position, encoded := range batch.Results {
 			if result, err := w.decodeResult(encoded); err != nil {
 				outcome.ResultCodes[position], outcome.Message = metadatapb.Code_CODE_INVALID, cmp.Or(outcome.Message, err.Error())
 			} else {
-				outcome.ResultCodes[position] = w.applyResult(result, getObject)
+				outcome.ResultCodes[position] = w.applyResult(result)
 			}
 		}
 	})
-	if w.flushRow(); w.committedCount > 0 {
-		w.committed.save()
+	if w.finishRows(); w.committedCount > 0 {
+		if w.committed.save(); w.isPacked {
+			m.packBatch(&w.record, outcome.ResultCodes)
+		}
 	}
 	if w.committedCount == len(batch.Results) {
 		return nil
@@ -73,38 +75,29 @@ func (m *Machine) commitBatch(bucket *metadatapb.BucketRef, batch *metadatapb.Re
 	return outcome
 }
 
-// batchApplier applies the results of one batch. It reuses its buffers, since a record is encoded at once.
+// batchApplier applies the results of one batch.
 type batchApplier struct {
 	*Machine
+	*resultRowBuilder
 	bucket    *metadatapb.BucketRef
-	request   *metadatapb.ResultBatch
 	state     *metadatapb.JobState
 	committed ordinalBitmap
-	// row collects the committed results, of which firstTask is the first. previousTask is the last that was decoded.
-	row                     metadatapb.ResultRow
-	firstTask, previousTask []byte
-	rowBlock                uint32
-	committedCount          int
-
-	decoder metadatapb.ResultDecoder
-	key     []byte
-	record  metadatapb.Object
-	// rowBuffer holds the elements of row.Results.
-	rowBuffer *[]byte
+	// getObject is as in withOutputLookup.
+	getObject func(key []byte) *metadatapb.Object
+	// isPacked leaves the records and the result rows to unpackBatch.
+	isPacked bool
+	// previousTask is the last that was decoded.
+	previousTask   []byte
+	committedCount int
 }
-
-var resultBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 func newBatchApplier(m *Machine, bucket *metadatapb.BucketRef, batch *metadatapb.ResultBatch, state *metadatapb.JobState) *batchApplier {
 	w := &batchApplier{
-		Machine: m, bucket: bucket, request: batch, state: state, key: makeKey(tableObject, bucket.GetId(), ""),
+		Machine: m, resultRowBuilder: newResultRowBuilder(batch, m.putRow), bucket: bucket, state: state,
 		committed: ordinalBitmap{machine: m, prefix: makeResultKey(batch.JobId, ^batch.Phase, nil), chunks: map[uint64][]byte{}},
-		row:       metadatapb.ResultRow{Naming: batch.Naming, Results: make([][]byte, 0, len(batch.Results))},
-		rowBuffer: resultBuffers.Get().(*[]byte),
 	}
-	if w.record.ModifiedUnixMs = m.getTime(); batch.Provenance != nil {
-		w.record.Attributes = &metadatapb.Attributes{Provenance: batch.Provenance}
-	}
+	w.record.Index, w.record.ModifiedUnixMs = m.index, m.getTime()
+	m.setObjectClock(&w.record)
 	return w
 }
 
@@ -128,49 +121,30 @@ func (w *batchApplier) decodeResult(encoded []byte) (*metadatapb.NewResult, erro
 	return result, validateNewBlob(result.Blob, result.Blob.Id)
 }
 
-func (w *batchApplier) applyResult(result *metadatapb.NewResult, getObject func(key []byte) *metadatapb.Object) metadatapb.Code {
+func (w *batchApplier) applyResult(result *metadatapb.NewResult) metadatapb.Code {
 	if w.committed.contains(result.Ordinal) {
 		return metadatapb.Code_CODE_RESULT_EXISTS
 	}
-	stored := metadatapb.TaskResult{Task: result.Task, Failed: result.Failed, Body: result.Body, Partitions: result.Partitions}
 	if w.request.NeedsRecord(result) {
-		if code := w.putOutput(result, getObject); code != metadatapb.Code_CODE_OK {
+		if code := w.putOutput(result); code != metadatapb.Code_CODE_OK {
 			return code
 		}
-		stored.OutputKey, stored.OutputBlobId = result.OutputName, result.Blob.Id
-	}
-	// Each reducer of a shuffle would otherwise look the record up. It follows the record only if these copies fail.
-	if result.Blob != nil && (stored.OutputBlobId == nil || len(result.Partitions) > 0) {
-		stored.Output = &metadatapb.Object{Blob: result.Blob}
-	}
-	if position, _ := metadatapb.CutTaskPosition(result.Task); w.firstTask == nil || position/positionsPerBlock != w.rowBlock {
-		w.flushRow()
-		w.firstTask, w.rowBlock = result.Task, position/positionsPerBlock
 	}
 	w.committedCount++
 	w.committed.insert(result.Ordinal)
-	countResult(w.state, w.request.Phase, result.Failed)
-	start, size := len(*w.rowBuffer), stored.SizeVT()
-	*w.rowBuffer = slices.Grow(*w.rowBuffer, size)[:start+size]
-	_, err := stored.MarshalToSizedBufferVT((*w.rowBuffer)[start:])
-	w.recordError(err)
-	w.row.Results = append(w.row.Results, (*w.rowBuffer)[start:])
-	return metadatapb.Code_CODE_OK
-}
-
-func (w *batchApplier) flushRow() {
-	if len(w.row.Results) > 0 {
-		w.putRow(makeResultKey(w.request.JobId, w.request.Phase, w.firstTask), &w.row)
-		w.row.Results, *w.rowBuffer = w.row.Results[:0], (*w.rowBuffer)[:0]
+	if countResult(w.state, w.request.Phase, result.Failed); !w.isPacked {
+		w.addResult(result)
 	}
+	return metadatapb.Code_CODE_OK
 }
 
 // putOutput writes the record of result's output. With CODE_DEFERRED the result must be sent again,
 // because its key has a staged write or a reservation, and one key may not delay the others of the batch.
-func (w *batchApplier) putOutput(result *metadatapb.NewResult, getObject func(key []byte) *metadatapb.Object) metadatapb.Code {
-	w.key = w.request.Naming.AppendOutputKey(w.key[:numberKeySize], result.Task, result.OutputName)
-	key := objectKey{w.bucket.Id, string(w.key[numberKeySize:])}
-	if w.pending.queues[key] != nil || w.reservations[key] != nil && w.HasVersion(format.Version5) {
+func (w *batchApplier) putOutput(result *metadatapb.NewResult) metadatapb.Code {
+	name := w.setOutputKey(result)
+	// A conversion inside an index expression allocates nothing.
+	if w.pending.queues[objectKey{w.bucket.Id, string(name)}] != nil ||
+		w.reservations[objectKey{w.bucket.Id, string(name)}] != nil && w.HasVersion(format.Version5) {
 		return metadatapb.Code_CODE_DEFERRED
 	}
 	if !result.Blob.IsInline() {
@@ -181,14 +155,18 @@ func (w *batchApplier) putOutput(result *metadatapb.NewResult, getObject func(ke
 			return metadatapb.Code_CODE_SEQUENCE_CLOSED
 		}
 	}
-	if w.record.Blob, w.record.Md5 = result.Blob, result.Md5; w.record.Attributes != nil {
-		w.record.Attributes.Provenance.InputId = result.InputId
-		w.record.Attributes.Provenance.InputUrl, w.record.Attributes.Provenance.InputVersion = result.InputUrl, result.InputVersion
+	if w.isPacked {
+		w.linkBlob(w.getBucket(w.bucket.Id, true), w.key, result.Blob)
+		return metadatapb.Code_CODE_OK
 	}
-	if isVersioned(w.bucket, w.getBucket(w.bucket.Id, false)) {
-		w.record.Key = string(w.key[numberKeySize:])
+	if w.setRecord(result); isVersioned(w.bucket, w.getBucket(w.bucket.Id, false)) {
+		w.record.Key = string(name)
 	}
-	w.replaceObject(w.bucket, w.key, getObject(w.key), &w.record)
+	var current *metadatapb.Object
+	if w.getObject != nil {
+		current = w.getObject(w.key)
+	}
+	w.replaceObject(w.bucket, w.key, current, &w.record)
 	return metadatapb.Code_CODE_OK
 }
 

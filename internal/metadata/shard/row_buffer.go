@@ -99,6 +99,12 @@ func (b *rowBuffer) addRow(key []byte, valueSize int, isDeleted bool) (value []b
 	return b.getValue(row)
 }
 
+// addMessage is addRow for the encoding of value.
+func (b *rowBuffer) addMessage(key []byte, value row) error {
+	_, err := value.MarshalToSizedBufferVT(b.addRow(key, value.SizeVT(), false))
+	return err
+}
+
 func (b *rowBuffer) resetSlots(count int) {
 	b.slots = slices.Grow(b.slots[:0], count)[:count]
 	clear(b.slots)
@@ -144,23 +150,37 @@ func (b *rowBuffer) measureCommonPrefix(order []uint64, depth int) int {
 	return depth + len(common)
 }
 
-// flushRows moves all changes to batch.
-func (b *rowBuffer) flushRows(batch *pebble.Batch) (err error) {
+// listSortedRows returns an element for each row in the order of their keys, with the row's index in its low bits.
+func (b *rowBuffer) listSortedRows() []uint64 {
 	order := make([]uint64, len(b.rows))
 	for index := range order {
 		order[index] = uint64(index)
 	}
 	b.sortRows(order, 0)
-	for _, element := range order {
-		if row := b.rows[element&rowIndexMask]; row.isDeleted {
-			err = batch.Delete(b.getKey(row), nil)
-		} else {
-			err = batch.Set(b.getKey(row), b.getValue(row), nil)
-		}
-		if err != nil {
+	return order
+}
+
+// copyRow adds to batch the change of an element of listSortedRows.
+func (b *rowBuffer) copyRow(element uint64, batch *pebble.Batch) error {
+	row := b.rows[element&rowIndexMask]
+	if row.isDeleted {
+		return batch.Delete(b.getKey(row), nil)
+	}
+	return batch.Set(b.getKey(row), b.getValue(row), nil)
+}
+
+// flushRows moves all changes to batch.
+func (b *rowBuffer) flushRows(batch *pebble.Batch) error {
+	for _, element := range b.listSortedRows() {
+		if err := b.copyRow(element, batch); err != nil {
 			return err
 		}
 	}
+	b.clearRows()
+	return nil
+}
+
+func (b *rowBuffer) clearRows() {
 	// The table shrinks by steps, so that a flush of few rows clears few slots.
 	slotCount := len(b.slots)
 	if 8*len(b.rows) < slotCount {
@@ -170,5 +190,4 @@ func (b *rowBuffer) flushRows(batch *pebble.Batch) (err error) {
 		b.data, b.rows, b.slots = nil, nil, nil
 	}
 	b.resetSlots(slotCount)
-	return nil
 }

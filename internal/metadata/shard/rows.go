@@ -22,6 +22,8 @@ type row interface {
 type rowReader struct {
 	reader pebble.Reader
 	err    error
+	// beforeRead, if set, precedes each read of [lower, upper), or of lower alone if upper is nil. See packed_results.go.
+	beforeRead func(lower, upper []byte) error
 	// The remaining fields are set for a Machine only. While buffer has rows, reader is batch.
 	filters *keyFilters
 	objects *objectCache
@@ -35,6 +37,16 @@ func (r *rowReader) recordError(err error) {
 	}
 }
 
+// prepareRead reports whether the reader has every row of [lower, upper), or that of lower if upper is nil.
+func (r *rowReader) prepareRead(lower, upper []byte) bool {
+	if r.beforeRead == nil {
+		return true
+	}
+	err := r.beforeRead(lower, upper)
+	r.recordError(err)
+	return err == nil
+}
+
 func (r *rowReader) flushBuffer() { r.recordError(r.buffer.flushRows(r.batch)) }
 
 // getValue returns a copy of key's value.
@@ -46,7 +58,7 @@ func (r *rowReader) getValue(key []byte) (value []byte, found bool) {
 func (r *rowReader) hasRow(key []byte) bool { return r.visitValue(key, func([]byte) {}) }
 
 func (r *rowReader) visitValue(key []byte, visit func(value []byte)) bool {
-	if r.filters.isAbsent(key) {
+	if !r.prepareRead(key, nil) || r.filters.isAbsent(key) {
 		return false
 	}
 	if row, found := r.buffer.findRow(key); found {
@@ -114,9 +126,13 @@ func getReferencedRow[Row any, Pointer rowPointer[Row]](r *rowReader, key []byte
 
 // withIterator calls use with an unpositioned iterator over [lower, upper), unless the range is empty.
 func (r *rowReader) withIterator(lower, upper []byte, use func(*pebble.Iterator)) {
-	if bytes.Compare(lower, upper) >= 0 {
-		return
+	if bytes.Compare(lower, upper) < 0 && r.prepareRead(lower, upper) {
+		r.withUnpreparedIterator(lower, upper, use)
 	}
+}
+
+// withUnpreparedIterator takes a range that is not empty. The caller calls prepareRead for the parts that it reads.
+func (r *rowReader) withUnpreparedIterator(lower, upper []byte, use func(*pebble.Iterator)) {
 	if r.buffer.mayHaveRows(lower, upper) {
 		r.flushBuffer()
 	}

@@ -63,6 +63,7 @@ func TestSimulationMatchesModel(t *testing.T) {
 			}
 			s.model.resultCodeCounts = resultCodeCounts
 			s.steady.machine.filters.current = newKeyFilter(minFilterCapacity) // The other replica has no filter.
+			s.steady.machine.minPackedResultCount = 1
 			for range 3 {
 				s.writers = append(s.writers, &simulatedWriter{id: s.random.Uint64()})
 			}
