@@ -65,13 +65,22 @@ func DecodeMutation(encoded []byte) (*Mutation, error) {
 	if err := mutation.UnmarshalVTUnsafe(bytes.Clone(encoded)); err != nil || len(mutation.Compressed) == 0 {
 		return mutation, err
 	}
-	if size, err := s2.DecodedLen(mutation.Compressed); err == nil && size > MaxMutationSize {
-		return mutation, fmt.Errorf("compressed mutation has %d bytes, the limit is %d", size, MaxMutationSize)
-	}
-	plain, err := s2.Decode(nil, mutation.Compressed)
+	plain, err := decompressMutation(nil, mutation.Compressed)
 	if err != nil {
-		return mutation, fmt.Errorf("decompress a mutation: %w", err)
+		return mutation, err
 	}
 	*mutation = Mutation{}
 	return mutation, mutation.UnmarshalVTUnsafe(plain)
+}
+
+// decompressMutation uses buffer if its capacity suffices.
+func decompressMutation(buffer, compressed []byte) ([]byte, error) {
+	if size, err := s2.DecodedLen(compressed); err == nil && size > MaxMutationSize {
+		return nil, fmt.Errorf("compressed mutation has %d bytes, the limit is %d", size, MaxMutationSize)
+	}
+	plain, err := s2.Decode(buffer, compressed)
+	if err != nil {
+		return nil, fmt.Errorf("decompress a mutation: %w", err)
+	}
+	return plain, nil
 }

@@ -118,10 +118,16 @@ func (m *Machine) areHoldsFull() bool {
 	return len(m.holds)*(len(m.deferred)+len(m.pending.writes)) >= maxHoldTestCount && !m.isReplayingFormat1()
 }
 
+// deferMutation takes the delivered mutation, and keeps a copy if that has the memory of mutationDecoder.
 func (m *Machine) deferMutation(mutation *metadatapb.Mutation) *metadatapb.Outcome {
 	hasTooManyItems := countItems(mutation) > 0 && m.deferredItemCount >= maxDeferredCount && !m.isReplayingFormat1()
 	if len(m.deferred) >= maxDeferredCount || hasTooManyItems || m.areHoldsFull() {
 		return newOutcome(metadatapb.Code_CODE_OVERLOADED)
+	}
+	if m.deliveredBatch != nil {
+		var err error
+		mutation, err = metadatapb.DecodeMutation(m.deliveredMutation)
+		m.recordError(err)
 	}
 	number := m.allocateNumber()
 	m.putRow(makeKey(tableDeferred, number, ""), mutation)

@@ -106,6 +106,7 @@ type Machine struct {
 	// deliveredMutation is the command's current mutation as it is encoded, and deliveredBatch its batch of results or nil.
 	deliveredMutation []byte
 	deliveredBatch    *metadatapb.ResultBatch
+	mutationDecoder   metadatapb.BatchDecoder
 
 	// cache holds the rows that most commands update; each is written once for a batch, so Apply reads them only from here.
 	cache     map[string]*cachedRow

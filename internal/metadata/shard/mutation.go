@@ -17,7 +17,7 @@ func newOutcome(code metadatapb.Code) *metadatapb.Outcome { return &metadatapb.O
 // applyMutation decides a mutation once. The check for an earlier delivery
 // precedes every check of the shard's state, so a resend cannot contradict it.
 func (m *Machine) applyMutation(commandWriter uint64, isWriterRefused bool, encoded []byte) *metadatapb.Outcome {
-	mutation, err := metadatapb.DecodeMutation(encoded)
+	mutation, err := m.mutationDecoder.DecodeMutation(encoded)
 	if err == nil && mutation.Operation == nil && len(mutation.ProtoReflect().GetUnknown()) > 0 {
 		// A replica that knows the operation applies it, so a rejection here would be a divergence.
 		m.err = cmp.Or(m.err, fmt.Errorf("%w: a mutation has an unknown operation", format.ErrUnsupported))

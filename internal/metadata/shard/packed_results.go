@@ -122,7 +122,7 @@ func (t *packedTable) publishBatches() {
 func (m *Machine) loadPackedBatches() {
 	m.packed.phases.Store(new([]packedPhase))
 	m.scanPrefix([]byte{tablePackedBatch}, func(key, value []byte) {
-		if _, batch := m.decodePackedBatch(key, value); batch != nil {
+		if _, batch := m.decodePackedBatch(&m.mutationDecoder, key, value); batch != nil {
 			m.packed.addBatch(parseNumber(key), batch)
 			wait.Notify(m.BatchPacked)
 		}
@@ -159,10 +159,12 @@ func (m *Machine) packBatch(record *metadatapb.Object, codes []metadatapb.Code) 
 	wait.Notify(m.BatchPacked)
 }
 
-// decodePackedBatch returns a nil batch after an error.
-func (r *rowReader) decodePackedBatch(key, value []byte) (*metadatapb.PackedBatch, *metadatapb.ResultBatch) {
-	stored := decodeRow[metadatapb.PackedBatch](r, key, value)
-	mutation, err := metadatapb.DecodeMutation(stored.Mutation)
+// decodePackedBatch returns a batch that is valid until the next use of decoder, or nil after an error.
+func (r *rowReader) decodePackedBatch(decoder *metadatapb.BatchDecoder, key, value []byte) (*metadatapb.PackedBatch, *metadatapb.ResultBatch) {
+	stored := new(metadatapb.PackedBatch)
+	r.recordDecodeError(key, stored.UnmarshalVTUnsafe(value))
+	mutation, err := decoder.DecodeMutation(stored.Mutation)
+	stored.Mutation = nil
 	if err == nil && len(stored.ResultCodes) != len(mutation.GetCommitBatch().GetResults()) {
 		err = fmt.Errorf("%d codes for %d results", len(stored.ResultCodes), len(mutation.GetCommitBatch().GetResults()))
 	}
@@ -173,11 +175,11 @@ func (r *rowReader) decodePackedBatch(key, value []byte) (*metadatapb.PackedBatc
 }
 
 // unpackBatch passes to putRow the rows for which packed stands.
-func (r *rowReader) unpackBatch(packed *packedBatch, putRow func(key []byte, value row)) {
+func (r *rowReader) unpackBatch(decoder *metadatapb.BatchDecoder, packed *packedBatch, putRow func(key []byte, value row)) {
 	key := packed.makeKey()
 	var stored *metadatapb.PackedBatch
 	var batch *metadatapb.ResultBatch
-	if r.visitValue(key, func(value []byte) { stored, batch = r.decodePackedBatch(key, value) }); batch == nil {
+	if r.visitValue(key, func(value []byte) { stored, batch = r.decodePackedBatch(decoder, key, value) }); batch == nil {
 		r.recordError(rpc.Errorf(rpc.Corrupt, "packed batch %d is absent", packed.number))
 		return
 	}
@@ -218,8 +220,9 @@ func (m *Machine) unpackRange(lower, upper []byte) error {
 		return phases
 	})
 	m.packed.mutex.Unlock()
+	var decoder metadatapb.BatchDecoder
 	for _, packed := range batches {
-		m.unpackBatch(packed, m.bufferRow)
+		m.unpackBatch(&decoder, packed, m.bufferRow)
 		m.deleteRow(packed.makeKey())
 	}
 	return m.err

@@ -365,3 +365,19 @@ func TestQueriesSeeEveryOutputBesideUnpacking(t *testing.T) {
 	group.Wait()
 	require.Len(t, w.dumpRows(tableObject, tableObject), 1+batchCount*batchSize-batchCount/5)
 }
+
+func TestHeldBatchOutlastsTheNextOne(t *testing.T) {
+	w, prefix := newPackingWriter(t)
+	hold := &metadatapb.BeginHold{SnapshotId: "pin", Attempt: 1, Selectors: []*metadatapb.Selector{{Bucket: packingBucket, Prefix: prefix}}}
+	w.sendMutation(&metadatapb.Mutation{Operation: &metadatapb.Mutation_BeginHold{BeginHold: hold}})
+	end := &metadatapb.Mutation{Operation: &metadatapb.Mutation_EndHold{EndHold: &metadatapb.EndHold{SnapshotId: "pin", Attempt: 1}}}
+	command := newCommand(t, w.lastSequence+1, newBatch(listNumbers(1, 100)...), newBatch(listNumbers(101, 90)...), end)
+	for index, encoded := range command.Mutations {
+		mutation, err := metadatapb.DecodeMutation(encoded)
+		require.NoError(t, err)
+		command.Mutations[index], err = metadatapb.EncodeMutation(mutation)
+		require.NoError(t, err)
+	}
+	require.Equal(t, metadatapb.Code_CODE_DEFERRED, w.applyCommand(w.lastSequence+1, command)[1].GetCode())
+	require.Len(t, w.dumpRows(tableObject, tableObject), 191)
+}

@@ -9,6 +9,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
 const (
@@ -24,6 +26,7 @@ type UnpackedRun struct {
 	machine *Machine
 	phase   []byte
 	batches []*packedBatch
+	decoder metadatapb.BatchDecoder
 	buffer  *rowBuffer
 	// order has the rows that are not committed.
 	order []uint64
@@ -51,7 +54,7 @@ func (u *UnpackedRun) ReadBatches(m *Machine, database *pebble.DB, phase PackedP
 			break
 		}
 		u.batches, size = append(u.batches, packed), size+packed.size
-		reader.unpackBatch(packed, func(key []byte, value row) { reader.recordError(u.buffer.addMessage(key, value)) })
+		reader.unpackBatch(&u.decoder, packed, func(key []byte, value row) { reader.recordError(u.buffer.addMessage(key, value)) })
 	}
 	if reader.err == nil {
 		u.order = u.buffer.listSortedRows()

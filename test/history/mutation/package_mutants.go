@@ -24,6 +24,10 @@ var packageMutants = []Mutant{
 	}},
 	{Name: "no-batch-hold", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/barrier.go", "return mutation.Bucket != nil && mayPinPrefix(", "return false && mayPinPrefix("}}},
 	{Name: "no-staged-output-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "if w.pending.queues[", "if false && w.pending.queues["}}},
+	{Name: "no-unpacking-in-apply", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/packed_results.go", "m.beforeRead = m.unpackRange", ""}}},
+	{Name: "no-unpacking-for-hashes", Tests: PackageTests{"internal/metadata", "StateHashesAgree"}, Edits: []Edit{
+		{"internal/consensus/apply.go", "isNormalizing && isHashDue", "isNormalizing && false"},
+	}},
 	{Name: "no-output-placement-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "if result.PlacementEpoch < w.header.PlacementEpoch {", "if false {"}}},
 	{Name: "no-closed-job-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "!state.Open && len(batch.Results) > 0", "false"}}},
 	{Name: "no-publication-epoch", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/objects.go", `jobID != "" && condition.JobEpoch <`, "false && condition.JobEpoch <"}}},
