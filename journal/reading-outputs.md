@@ -14,6 +14,30 @@ On one machine of 32 cores the 200,000 outputs take 1.3, 1.8 and 1.3 s. Outputs 
 
 `cp -r` does not use this. It is bound by creating and syncing local files, and a bulk request would need an authorization and a framing for each object.
 
+## What `job cat` waits for on many nodes
+
+Version 4 took 8.1 to 10.4 s on 476 nodes, and once 20.8, with its gateway 66% idle. Four TCP streams took 4.6 s, which is 178 MB/s. The scenario `stdout` of `TestLargeJob` reads the same 819 MB
+from 476 simulated nodes over such a link, and adds one suspect at a time. Simulated ms, one run each:
+
+| Network | Before | After | The writer's wait for the listing; for bytes; in its writes, after |
+| --- | --- | --- | --- |
+| The link alone | 4,978 | 4,862 | 1; 258; 4,600 |
+| Each node also stalls for 50 to 500 ms, every 10 s | 5,217 | 5,123 | 1; 518; 4,600 |
+| The first packet to each node is also up to 2 s late | Not run | 6,779 | 1; 2,175; 4,600 |
+| **The link alone, but both directions share its rate** | 9,216 | 9,216 | |
+
+- **My guesses were wrong.** The listing and its credit cost a millisecond, since they overlap the reads; with a busy metadata host the whole listing takes 0.5 s. The read-ahead hides the stalls.
+  [The memory budget](bugs/n832-job-cat-exhausted-gateways.md) does not bind either: a stream reserves about 150 MB, and may read ahead up to 512.
+- **The last row has the measured time.** Those machines pass all their packets through [one thread](full-layout.md), and a gateway receives each byte and sends it again. So its limit there is twice the time
+  of the TCP streams, which crossed each machine once. One saturated core beside the gateway's own 0.4 is also the 66% idle. That is an inference: no sample of that thread was taken.
+  A network card is full duplex, so I did not spread one stream over several gateways, which would need a framing of the outputs in the API.
+- **The first stream opened up to 1,900 connections.** Ranges were `Bulk` calls, which rotate over four connections to each node, and a hedge opens four more to the other site. A reply of up to 64 KiB from the same site now
+  uses the connection for small blobs, which a gateway that takes writes has open and warm. Reducers save the same connections. The simulation has no TLS, so that gain is not measured.
+- **All 13 batches were requested at once,** so the first arrived with the last, in a burst of 100 MB from 238 nodes. Now four arrive at a time, and one that lacks only its late replies no longer counts.
+  The first byte comes after 190 ms instead of 375.
+
+With `--log-level debug` a gateway logs `stream of outputs ended`, with the three waits, the hedged bytes and the slowest node.
+
 ## Following a running job
 
 Rows commit in any order, so a reader must know that no earlier task is missing.

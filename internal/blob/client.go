@@ -108,10 +108,16 @@ type RangeResult struct {
 // ReadRanges reads many ranges, of at most MaxRangesBytes in all, from one node in one call.
 func (c *Client) ReadRanges(ctx context.Context, node rpc.NodeID, ranges []Range) ([]RangeResult, error) {
 	request := &blobpb.RangesRequest{Ranges: make([]*blobpb.Range, len(ranges))}
+	var totalLength int64
 	for i, r := range ranges {
 		request.Ranges[i] = &blobpb.Range{Id: r.ID, Offset: r.Offset, Length: r.Length, Checksum: r.Checksum}
+		totalLength += r.Length
 	}
-	response, err := rangesMethod.Call(ctx, c.transport, node, request)
+	method := rangesMethod
+	if totalLength <= maxDataRangesBytes && c.transport.GetDistance(node) <= rpc.SameSite {
+		method = shortRangesMethod
+	}
+	response, err := method.Call(ctx, c.transport, node, request)
 	if err != nil {
 		return nil, err
 	}

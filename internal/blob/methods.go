@@ -10,6 +10,8 @@ const (
 	MaxRangesBytes = 16 << 20
 	// maxDataReadBytes is the longest read of a large copy that shares a connection with small blobs.
 	maxDataReadBytes = 256 << 10
+	// maxDataRangesBytes is the same for ranges within a site. A reader of hundreds of nodes then needs no further connections.
+	maxDataRangesBytes = 64 << 10
 	// The numbers of ChunkRequest.data and ReadResponse.data, which travel as attachments.
 	chunkDataField, readDataField = 5, 1
 )
@@ -28,10 +30,11 @@ var (
 	readBulkMethod = rpc.NewMethod[blobpb.ReadRequest, blobpb.ReadResponse]("blob.ReadBulk", rpc.Bulk).ForStorageNodes()
 	rangesMethod   = rpc.NewMethod[blobpb.RangesRequest, blobpb.BatchResponse]("blob.ReadRanges", rpc.Bulk).
 			ForStorageNodes()
-	composeMethod   = rpc.NewMethod[blobpb.ComposeRequest, rpc.Empty]("blob.Compose", rpc.Data).ForStorageNodes()
-	replicateMethod = rpc.NewMethod[blobpb.ReplicateRequest, rpc.Empty]("blob.Replicate", rpc.Data).ForStorageNodes()
-	checkMethod     = rpc.NewMethod[blobpb.CheckRequest, blobpb.BatchResponse]("blob.CheckCopies", rpc.Data).
-			ForStorageNodes()
+	shortRangesMethod = rangesMethod.WithClass(rpc.Data)
+	composeMethod     = rpc.NewMethod[blobpb.ComposeRequest, rpc.Empty]("blob.Compose", rpc.Data).ForStorageNodes()
+	replicateMethod   = rpc.NewMethod[blobpb.ReplicateRequest, rpc.Empty]("blob.Replicate", rpc.Data).ForStorageNodes()
+	checkMethod       = rpc.NewMethod[blobpb.CheckRequest, blobpb.BatchResponse]("blob.CheckCopies", rpc.Data).
+				ForStorageNodes()
 	deleteMethod = rpc.NewMethod[blobpb.DeleteRequest, rpc.Empty]("blob.DeleteCopies", rpc.Data)
 )
 

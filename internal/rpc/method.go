@@ -61,6 +61,13 @@ func (m *Method[Request, Response]) WithoutPings() *Method[Request, Response] {
 	return &unmonitored
 }
 
+// WithClass returns the method whose calls use a connection of class. They reach the same handler.
+func (m *Method[Request, Response]) WithClass(class Class) *Method[Request, Response] {
+	moved := *m
+	moved.class = class
+	return &moved
+}
+
 // WithQueueTimeout returns the method for which Start fails with Overloaded if the request has waited that long to be sent.
 // An inline handler ignores the timeout; the context of any other ends after it.
 func (m *Method[Request, Response]) WithQueueTimeout(timeout time.Duration) *Method[Request, Response] {

@@ -184,6 +184,7 @@ func (s *Service) copyOutputs(
 	if err := cmp.Or(setJoinMode(selection.Plan, join), s.authorizeOutputs(ctx, user, selection.Plan)); err != nil {
 		return err
 	}
+	selection.Logger = s.logger
 	return shuffle.CopyStageOutputs(ctx, s.objects, selection, output)
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
@@ -27,6 +28,9 @@ const (
 	maxBatchSize        = 8 << 20
 	// A batch waits for the slowest of its nodes, so each nodesPerBatch storage nodes add a batch to the read-ahead.
 	minReadAheadCount, maxReadAheadCount, nodesPerBatch = 4, 12, 48
+	// maxArrivingBatchCount bounds the batches of over nodesPerBatch extents that lack more than their late replies. Further
+	// ones would only share the link with the batch that the writer needs next, in a burst that hundreds of nodes send at once.
+	maxArrivingBatchCount = 4
 	// A larger extent is streamed when its turn has come.
 	maxPrefetchedSize = 8 << 20
 	outputBufferSize  = 256 << 10
@@ -155,7 +159,8 @@ type extentBatch struct {
 	data             [][]byte
 	fetched, written chan struct{}
 	// isFlushed is set if the next batch may be long in coming.
-	isFlushed bool
+	isFlushed  bool
+	statistics fetchStatistics
 }
 
 // extentSink receives the extents of copyExtents.
@@ -164,6 +169,8 @@ type extentSink struct {
 	objects *object.Service
 	batches chan *extentBatch
 	batch   *extentBatch
+	// arrivalSlots has an element for each batch that counts in maxArrivingBatchCount.
+	arrivalSlots chan struct{}
 	// unwritten has the batches that have been started, oldest first, from which those that are written are removed.
 	unwritten []batchMemory
 }
@@ -217,7 +224,13 @@ func (s *extentSink) startBatch(isFlushed bool) error {
 	}
 	select {
 	case s.batches <- full:
-		go full.fetch(s.ctx, s.objects)
+		// The writer waits for every batch that it receives. All fetches end with ctx, and then free their slots.
+		releaseSlot := func() {}
+		if len(full.extents) > nodesPerBatch {
+			s.arrivalSlots <- struct{}{}
+			releaseSlot = sync.OnceFunc(func() { <-s.arrivalSlots })
+		}
+		go full.fetch(s.ctx, s.objects, releaseSlot)
 		return nil
 	case <-s.ctx.Done():
 		return s.ctx.Err()
@@ -236,7 +249,7 @@ func flushOutput(buffered *bufio.Writer, output io.Writer) error {
 // copyExtents writes the concatenation of the extents that list adds, without its first skipSize bytes.
 // Listing, fetching and writing overlap, in bounded memory.
 func copyExtents(
-	ctx context.Context, objects *object.Service, list func(context.Context, *extentSink) error,
+	ctx context.Context, objects *object.Service, statistics *streamStatistics, list func(context.Context, *extentSink) error,
 	skipSize int64, output io.Writer,
 ) error {
 	group, ctx := errgroup.WithContext(ctx)
@@ -245,6 +258,7 @@ func copyExtents(
 	group.Go(func() error {
 		defer close(batches)
 		sink := &extentSink{ctx: ctx, objects: objects, batches: batches, batch: &extentBatch{}}
+		sink.arrivalSlots = make(chan struct{}, maxArrivingBatchCount)
 		if err := list(ctx, sink); err != nil {
 			return err
 		}
@@ -254,8 +268,11 @@ func copyExtents(
 		buffered := bufio.NewWriterSize(output, outputBufferSize)
 		skipping := &skipWriter{output: buffered, remainingSize: skipSize}
 		for batch := range batches {
+			listingWait := statistics.measureInterval()
 			<-batch.fetched
+			fetchWait := statistics.measureInterval()
 			err := batch.writeTo(ctx, objects, skipping)
+			statistics.addBatch(batch, listingWait, fetchWait, statistics.measureInterval())
 			if close(batch.written); err == nil && batch.isFlushed {
 				err = flushOutput(buffered, output)
 			}

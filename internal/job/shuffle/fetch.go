@@ -42,11 +42,15 @@ type batchFetch struct {
 type fetchReply struct {
 	indexes []int
 	results []blob.RangeResult
+	// node is 0 if the call chooses its copy.
+	node rpc.NodeID
 }
 
-// fetch reads the extents of up to maxPrefetchedSize from their nearest copies.
-func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
+// fetch reads the extents of up to maxPrefetchedSize from their nearest copies. It calls releaseSlot, which is idempotent,
+// once only late replies are missing.
+func (b *extentBatch) fetch(ctx context.Context, objects *object.Service, releaseSlot func()) {
 	defer close(b.fetched)
+	defer releaseSlot()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	b.data = make([][]byte, len(b.extents))
@@ -63,17 +67,21 @@ func (b *extentBatch) fetch(ctx context.Context, objects *object.Service) {
 		}
 	}
 	start, totalSize := time.Now(), f.missingSize
+	defer func() { b.statistics.duration = time.Since(start) }()
 	var hedgeTimer <-chan time.Time
 	for f.startReads(indexes); f.callCount > 0 && f.missingSize > 0; {
 		select {
 		case reply := <-f.replies:
 			f.acceptReply(reply)
+			b.statistics.lastNode = reply.node
 		case <-hedgeTimer:
+			b.statistics.hedgedSize = f.missingSize
 			f.startReads(indexes)
 		case <-ctx.Done():
 			return
 		}
 		if hedgeTimer == nil && f.missingSize <= totalSize/hedgedShare {
+			releaseSlot()
 			hedgeTimer = time.After(max(minHedgeDelay, time.Since(start)))
 		}
 	}
@@ -93,7 +101,7 @@ func (f *batchFetch) startReads(indexes []int) {
 		}
 		if extent.Length > blob.MaxSmallSize {
 			f.readCounts[index] = maxReadsPerExtent // The reader of a large copy changes to another by itself.
-			f.startCall([]int{index}, func() []blob.RangeResult {
+			f.startCall(0, []int{index}, func() []blob.RangeResult {
 				buffer := bytes.NewBuffer(make([]byte, 0, extent.Length))
 				err := CopyExtent(f.ctx, f.objects, extent, buffer)
 				return []blob.RangeResult{{Data: buffer.Bytes(), Err: err}}
@@ -113,18 +121,19 @@ func (f *batchFetch) startReads(indexes []int) {
 			blob.Range{ID: nearest.Id, Offset: extent.Offset, Length: extent.Length, Checksum: extent.Checksum})
 	}
 	for node, request := range requests {
-		f.startCall(request.indexes, func() []blob.RangeResult {
+		f.startCall(rpc.NodeID(node), request.indexes, func() []blob.RangeResult {
 			results, _ := f.objects.Blobs.ReadRanges(f.ctx, rpc.NodeID(node), request.ranges)
 			return results
 		})
 	}
 }
 
-func (f *batchFetch) startCall(indexes []int, call func() []blob.RangeResult) {
+func (f *batchFetch) startCall(node rpc.NodeID, indexes []int, call func() []blob.RangeResult) {
 	f.callCount++
+	f.statistics.callCount++
 	go func() {
 		select {
-		case f.replies <- fetchReply{indexes, call()}:
+		case f.replies <- fetchReply{indexes, call(), node}:
 		case <-f.ctx.Done():
 		}
 	}()

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -117,6 +119,8 @@ type StageRange struct {
 	ScanRows func(ctx context.Context, visit func([]*metadatapb.TaskResult) error) error
 	// Check, unless nil, gets each output before it is written.
 	Check *inputcheck.Stream
+	// Logger, unless nil, gets what the stream has waited for, at the debug level.
+	Logger *slog.Logger
 }
 
 // CopyStageOutputs writes the selected bytes to output. It is the input of reducers and of `job cat`.
@@ -132,7 +136,9 @@ func CopyStageOutputs(ctx context.Context, objects *object.Service, selection St
 	if joiner != nil {
 		skipSize, joinedSkipSize = 0, selection.Offset
 	}
-	return copyExtents(ctx, objects, func(ctx context.Context, sink *extentSink) error {
+	statistics := &streamStatistics{start: time.Now()}
+	defer statistics.logSummary(ctx, selection.Logger, objects, selection.Plan.Id)
+	return copyExtents(ctx, objects, statistics, func(ctx context.Context, sink *extentSink) error {
 		var rowCount int64
 		scanOutputs := func(ctx context.Context, visit func([]*metadatapb.TaskResult) error) error {
 			return objects.Metadata.ScanOutputs(ctx, selection.Plan.Id, selection.Stage, selection.Partition, visit)

@@ -125,7 +125,11 @@ func (c *connection) receiveChunk(data []byte) {
 	if c.isClosed {
 		return
 	}
-	if c.inbox = append(c.inbox, chunk{data, time.Now().Add(c.network.drawDelay(c.peer, c.self))}); len(c.inbox) == 1 {
+	delay := c.network.drawDelay(c.peer, c.self)
+	if compute := c.network.computeExtraDelay; compute != nil {
+		delay += compute(c.peer, c.self, len(data))
+	}
+	if c.inbox = append(c.inbox, chunk{data, time.Now().Add(delay)}); len(c.inbox) == 1 {
 		c.timer.Reset(time.Until(c.getWakeTime()))
 	}
 }

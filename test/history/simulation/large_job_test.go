@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -38,8 +39,9 @@ var (
 	jobNodeCount  = flag.Int("job-nodes", 24, "storage nodes of TestLargeJob")
 	jobInputCount = flag.Int("job-inputs", 2000, "inputs of TestLargeJob")
 	jobShardCount = flag.Uint("job-shards", 2, "shards of TestLargeJob")
-	jobScenarios  = flag.String("job-scenarios", "idle,files,slow-tasks,kill-scheduler,kill",
-		"the jobs of TestLargeJob, in order: idle, busy-witness, busy-host, files (with a busy host), slow-tasks, "+
+	jobScenarios  = flag.String("job-scenarios", "idle,files,stdout,slow-tasks,kill-scheduler,kill",
+		"the jobs of TestLargeJob, in order: idle, busy-witness, busy-host, files (with a busy host), idle-files, slow-tasks, "+
+			"stdout (outputs of 4 KB, which are then read over several networks), "+
 			"or kill-scheduler or kill with an optional delay, as in kill:200ms")
 	jobProfilePath = flag.String("job-profile", "", "file for a CPU profile of the last job of TestLargeJob, with the label role")
 )
@@ -122,6 +124,8 @@ type largeCluster struct {
 	t       *testing.T
 	gateway *node.Node
 	user    *clusterpb.User
+
+	outputNetwork outputNetwork
 }
 
 // newCoreSimulator runs one task at a time. A command is a task's duration, a word that tells jobs apart, and its scenario.
@@ -147,7 +151,10 @@ func (c *largeCluster) newCoreSimulator() agent.Simulator {
 		}
 		c.recordEvent("task ends")
 		number := inputURL[len(inputURL)-18 : len(inputURL)-9]
-		if _, err = fmt.Fprintln(stdout, number); err != nil || !strings.HasSuffix(command, " files") {
+		if strings.HasSuffix(command, " stdout") {
+			number = padOutput(number)
+		}
+		if _, err = fmt.Fprintln(stdout, number); err != nil || !strings.HasSuffix(command, "files") {
 			return nil, err
 		}
 		return map[string][]byte{"sample-" + number + ".head": make([]byte, namedFileSize)}, nil
@@ -159,16 +166,19 @@ func newLargeCluster(t *testing.T) *largeCluster {
 	layout := Layout{HasSpares: true, ShardCount: uint32(*jobShardCount), MaxSyncDelay: 2 * time.Millisecond, ExtraMetadataNodeCount: 1}
 	layout.Configure = func(config *node.Config) {
 		config.TaskSlots, config.TaskSimulator, config.MetadataCacheBytes = 1, c.newCoreSimulator(), 1<<30
+		if config.Name == readingGateway {
+			config.Logger = slog.New(slog.NewMultiHandler(config.Logger.Handler(), newStreamLogHandler(t)))
+		}
 		// The inputs have no copies, which maintenance would try to repair.
 		config.Maintenance, config.ReplicaRebuildDelay, config.StateHashInterval = maintenance.Config{Disabled: true}, 0, 0
 	}
 	var err error
 	c.Cluster, err = NewCluster(t.Context(), t.TempDir(), 1, layout)
 	require.NoError(t, err)
-	c.network.observeRequest = c.recordRequest
+	c.network.observeRequest, c.network.computeExtraDelay = c.recordRequest, c.outputNetwork.computeDelay
 	_, err = c.Grow(t.Context(), *jobNodeCount/2)
 	require.NoError(t, err)
-	c.gateway = c.selectMachines("east-gateway-1")[0].node
+	c.gateway = c.selectMachines(readingGateway)[0].node
 	clustertest.UseHostImage(t, c.gateway.Member)
 	c.user, _, err = c.gateway.Member.CreateUser(t.Context(), "user", false)
 	require.NoError(t, err)
@@ -235,7 +245,7 @@ func (c *largeCluster) runJob(scenario string, profile io.Writer) time.Duration 
 	}
 	command := fmt.Sprint(taskDuration, " ", rand.Uint64(), " ", name)
 	spec := api.JobSpec{Phases: []api.Phase{{Type: api.Map, Command: command}}, Inputs: []string{"s3://runs/in/"}, Output: "s3://runs/out/"}
-	if name == "files" {
+	if strings.HasSuffix(name, "files") {
 		spec.Publish = fmt.Sprintf("s3://runs/published/%x/", rand.Uint64())
 	}
 	if profile != nil {
@@ -274,6 +284,10 @@ func (c *largeCluster) runJob(scenario string, profile io.Writer) time.Duration 
 	require.Equal(t, api.JobSucceeded, status.State, "%+v", status)
 	t.Logf("%s: %d ms%s", scenario, duration.Milliseconds(), c.restart())
 
+	if name == "stdout" {
+		c.timeOutputStreams(id)
+		return duration
+	}
 	expected, actual := md5.New(), md5.New()
 	for number := range *jobInputCount {
 		fmt.Fprintf(expected, "%09d\n", number)

@@ -35,6 +35,8 @@ type network struct {
 	trap          trap
 	// observeRequest, unless nil, sees each request before its handler.
 	observeRequest func(request any)
+	// computeExtraDelay, unless nil, delays each chunk further.
+	computeExtraDelay func(from, to *host, size int) time.Duration
 }
 
 type listener struct {
