@@ -66,7 +66,8 @@ type resolvedSpec struct {
 	arguments []string
 	assets    []asset
 	// table is nil without tasks and each.
-	table *table.Builder
+	table          *table.Builder
+	undecidedTitle *undecidedTitle
 	// queued is nil unless the job has waited in the queue. It is the plan that it had there, whose snapshot pins its images.
 	queued *jobpb.Plan
 }
@@ -134,7 +135,7 @@ func (s *Service) resolveSpec(
 	if err := s.expandPatterns(ctx, user, parsed); err != nil {
 		return nil, err
 	}
-	resolved := &resolvedSpec{plan: plan, arguments: spec.Inputs, assets: parsed.assets, table: parsed.table, queued: queued}
+	resolved := &resolvedSpec{plan: plan, arguments: spec.Inputs, assets: parsed.assets, table: parsed.table, undecidedTitle: parsed.undecidedTitle, queued: queued}
 	resolver := &resolver{service: s, user: user, plan: plan, references: map[string]*metadatapb.BucketRef{}}
 	if err := resolver.resolveSnapshot(ctx, parsed, resolved); err != nil {
 		return nil, err

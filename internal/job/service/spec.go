@@ -6,7 +6,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -47,6 +46,8 @@ type parsedSpec struct {
 	assets []asset
 	// table is nil without tasks and each.
 	table *table.Builder
+	// undecidedTitle is nil unless checkTitleInScripts has to read the assets.
+	undecidedTitle *undecidedTitle
 	// output.bucket is empty for the default.
 	output jobplan.Location
 	// publish.bucket is empty if the job publishes nothing.
@@ -63,7 +64,6 @@ func parseSpec(spec *api.JobSpec) (*parsedSpec, error) {
 		plan.ShownInputs = append(plan.ShownInputs, inputs[:min(len(inputs), maxShownInputCount-len(plan.ShownInputs))]...)
 	}
 	plan.OmittedInputCount = int64(len(spec.Inputs) + len(spec.LiteralInputs) - len(plan.ShownInputs))
-	plan.HasLiteralInputs = len(spec.LiteralInputs) > 0 && format.GetActive() >= format.Version5
 	parsed := &parsedSpec{plan: plan}
 	var err error
 	if plan.Stages, err = parsePhases(spec.Phases); err != nil {

@@ -209,6 +209,9 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 		err = s.summarizeAssets(ctx, plan, resolved.assets)
 		plan.MapDigest = computeMapDigest(plan)
 	}
+	if err == nil && resolved.undecidedTitle != nil {
+		err = s.checkTitleInScripts(ctx, plan, resolved.undecidedTitle)
+	}
 	if err == nil {
 		err = s.checkPinnedImages(ctx, plan, resolved.queued)
 	}

@@ -61,7 +61,12 @@ func (p *parsedSpec) parseSheet(spec *api.JobSpec) error {
 		}
 		isChecked[phase.GroupBy] = true
 	}
-	return table.CheckTitle(spec.Tasks, strings.Join(commands, "\n"))
+	text := strings.Join(commands, "\n")
+	isUndecided, err := table.CheckTitle(spec.Tasks, text)
+	if isUndecided {
+		p.undecidedTitle = &undecidedTitle{spec.Tasks, text}
+	}
+	return err
 }
 
 // parseGroups follows parseTable.

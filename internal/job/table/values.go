@@ -101,7 +101,8 @@ func usesVariable(commands, name string) bool {
 
 // CheckTitle fails if a valid sheet has one column, and its first row may be the header below a title of one word: that row
 // is a name, and either precedes a URL, or is used as a variable by commands, which never use the header as one.
-func CheckTitle(sheet, commands string) error {
+// isUndecided means that commands use neither name, so that a script of theirs may tell.
+func CheckTitle(sheet, commands string) (isUndecided bool, err error) {
 	var lines []string
 	addLine := func(cells []string) error {
 		if lines = append(lines, cells[0]); len(cells) > 1 || len(lines) > 1 && !namePattern.MatchString(lines[1]) {
@@ -109,14 +110,15 @@ func CheckTitle(sheet, commands string) error {
 		} else if len(lines) < 3 {
 			return nil
 		}
-		isUsed := usesVariable(commands, lines[1]) && !usesVariable(commands, lines[0])
-		if !isUsed && !strings.HasPrefix(lines[2], URLScheme) {
+		usesHeader := usesVariable(commands, lines[0])
+		if isUsed := usesVariable(commands, lines[1]) && !usesHeader; !isUsed && !strings.HasPrefix(lines[2], URLScheme) {
+			isUndecided = !usesHeader
 			return errScanStopped
 		}
 		return fmt.Errorf("the row before it, %s, may be the header below the title %s; delete the title, or move that row down", lines[1], lines[0])
 	}
 	if err := scanSheet(sheet, addLine, addLine); !errors.Is(err, errScanStopped) {
-		return err
+		return false, err
 	}
-	return nil
+	return isUndecided, nil
 }

@@ -1,0 +1,39 @@
+package service_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
+)
+
+const titledSheet = "Cohort2027\ngene\nA\nB\n"
+
+func TestTitleIsFoundThroughTheScriptsAmongTheAssets(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{
+		"tools/count.sh": `echo "$gene"`, "tools/run.sh": `bash "$(dirname "$0")/count.sh"`, "tools/empty.sh": "", "tools/row.sh": `A=1; echo "$A $gene"`,
+	})
+	newSpec := func(sheet, script string) api.JobSpec {
+		spec := f.newTableSpec(sheet, mapPhase("./tools/"+script))
+		spec.Assets = []api.Asset{{URL: f.getURL("tools/")}}
+		return spec
+	}
+	for _, script := range []string{"count.sh", "run.sh"} {
+		_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: newSpec(titledSheet, script)})
+		require.ErrorContains(t, err, "gene, may be the header below the title Cohort2027")
+	}
+	for _, script := range []string{"run.sh", "empty.sh", "row.sh"} {
+		f.runToEnd(newSpec("gene\nA\nB\n", script), api.JobSucceeded)
+	}
+}
+
+func TestKnownBugTitleAboveAColumnThatOnlyAScriptReads(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: f.newTableSpec(titledSheet, mapPhase("count-gene"))})
+	testenv.ExpectBugIf(t, "N980", err == nil, "the title is the variable's name, and the header is a row")
+}
