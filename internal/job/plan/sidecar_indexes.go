@@ -7,23 +7,41 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
-// indexSuffixes are those of htslib's formats. Another sidecar, such as a mate or a checksum, may outlast its input.
-var indexSuffixes = []string{".bai", ".crai", ".csi", ".fai", ".gzi", ".tbi"}
+// dataSuffixByIndexSuffix has the indexes of htslib's formats. Another sidecar, such as a mate or a checksum, may outlast its input.
+// The suffix of an index follows that of its data, or replaces the one given here.
+var dataSuffixByIndexSuffix = map[string]string{".bai": ".bam", ".crai": ".cram", ".csi": ".bam", ".fai": "", ".gzi": "", ".tbi": ""}
+
+// ListIndexedKeys returns the keys that the data of an index may have, and none for another key.
+func ListIndexedKeys(key string) []string {
+	extension := path.Ext(key)
+	dataSuffix, isIndex := dataSuffixByIndexSuffix[extension]
+	switch stem := strings.TrimSuffix(key, extension); {
+	case !isIndex || stem == "":
+		return nil
+	case strings.HasSuffix(stem, dataSuffix):
+		return []string{stem}
+	default:
+		return []string{stem + dataSuffix, stem}
+	}
+}
 
 // checkIndexVersion fails if sidecar is an index that a task has made from, or together with, another version of input.
 func checkIndexVersion(plan *jobpb.Plan, input, sidecar *metadatapb.PinnedObject) error {
-	if input.Object == nil || !slices.Contains(indexSuffixes, path.Ext(sidecar.Key)) {
+	if input.Object == nil || ListIndexedKeys(sidecar.Key) == nil {
 		return nil
 	}
 	inputURL := FormatURL(plan, input.BucketId, input.Key)
 	origin, siblings := sidecar.Object.GetAttributes().GetProvenance(), sidecar.Object.GetSiblings()
 	isStale := FormatInput(origin.GetInputUrl(), false) == inputURL && origin.InputVersion != input.Object.FormatVersion()
-	if slices.Contains(siblings.GetKeyHashes(), ComputeKeyHash(input.BucketId, input.Key)) {
+	if data := origin.GetIndexedData(); data != nil && data.KeyHash == ComputeKeyHash(input.BucketId, input.Key) {
+		isStale = data.Checksum != input.Object.Blob.GetChecksum()
+	} else if slices.Contains(siblings.GetKeyHashes(), ComputeKeyHash(input.BucketId, input.Key)) {
 		isStale = siblings.AttemptHash != input.Object.Siblings.GetAttemptHash()
 	}
 	if !isStale {

@@ -31,18 +31,12 @@ type earlierRun struct {
 	isRelated, isRevision bool
 	// hasSameCommands means that its commands in the current stage are this job's.
 	hasSameCommands bool
+	// movedPhases are the last phases of its other stages with those commands.
+	movedPhases []uint32
 	// These two describe its successful tasks of stage 0, and are set after that stage. A removed job has neither.
 	// hasDeletedInput is indexed by the current stage's group.
 	hasOnlyCurrentInputs bool
 	hasDeletedInput      map[string]bool
-}
-
-// isRemovedWithSameArguments reports whether the run is the tombstone of a job with the INPUT arguments of plan, which has no list.
-// Its inputs are then unknown, but a group that plan lacks must have lost them.
-func (r *earlierRun) isRemovedWithSameArguments(plan *jobpb.Plan) bool {
-	// The last digest is that of the arguments with --publish.
-	digests := plan.DestinationDigests
-	return !plan.HasLiteralInputs && len(r.plan.Stages) == 0 && len(digests) > 0 && slices.Contains(r.plan.DestinationDigests, digests[len(digests)-1])
 }
 
 // hasKnownPrefix is false for the tombstone of a job without a prefix, and for any tombstone from before format version 4.
@@ -122,7 +116,7 @@ func (p *Publisher) addWriters(ctx context.Context, stage uint32, runs map[strin
 		hasSameMaps := jobplan.IsSameAnalysis(chain.plan, p.plan, 0)
 		run.plan, run.isRelated = chain.plan, chain.rootID == own.rootID
 		run.isRevision = chain.stepID == own.stepID || run.isRelated && hasSameMaps
-		run.hasSameCommands = chain.hasSameCommands(p.plan, stage)
+		run.hasSameCommands, run.movedPhases = chain.hasSameCommands(p.plan, stage), chain.listMovedPhases(p.plan, stage)
 		runs[id] = run
 		if !p.mayHaveSamePrefix(run.plan) || !run.isRelated && !hasSameMaps {
 			delete(runs, id)
@@ -156,6 +150,29 @@ func (c *reuseChain) hasSameCommands(plan *jobpb.Plan, stage uint32) bool {
 	}
 	end := int(own.FirstPhase) + len(own.Commands)
 	return end <= len(c.provenanceCommands) && slices.Equal(c.provenanceCommands[own.FirstPhase:end], own.Commands)
+}
+
+// listMovedPhases returns the last phase of each reduce stage in which the chain's last job has the commands of plan
+// in the stage, but at another position. A stage that plan has at that position too is compared there.
+func (c *reuseChain) listMovedPhases(plan *jobpb.Plan, stage uint32) (phases []uint32) {
+	if stage == 0 {
+		return nil
+	}
+	commands, stages := plan.Stages[stage].Commands, c.plan.GetStages()
+	for index := uint32(1); int(index) < len(stages); index++ {
+		if slices.Equal(stages[index].Commands, commands) && (int(index) >= len(plan.Stages) || !c.hasSameCommands(plan, index)) {
+			phases = append(phases, jobplan.GetLastPhase(c.plan, index))
+		}
+	}
+	for start := 0; len(stages) == 0 && start+len(commands) <= len(c.provenanceCommands); start++ {
+		isInPlace := func(own *jobpb.Stage) bool {
+			return int(own.FirstPhase) == start && slices.Equal(own.Commands, commands)
+		}
+		if end := start + len(commands); slices.Equal(c.provenanceCommands[start:end], commands) && !slices.ContainsFunc(plan.Stages[1:], isInPlace) {
+			phases = append(phases, uint32(end-1))
+		}
+	}
+	return phases
 }
 
 // findChain adds job id and its ancestors to chains.

@@ -23,6 +23,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 // maxConcurrentRequestCount bounds the requests in flight for single files of a job.
@@ -56,6 +57,11 @@ type Publisher struct {
 	heldSince time.Time
 	// staleWriterIDs has the jobs of the files that DescribeStaleFiles must report, by name.
 	staleWriterIDs map[string]string
+
+	// inputByGroup is the result of listGroupInputs for groupInputStage.
+	groupInputMutex wait.Mutex
+	groupInputStage uint32
+	inputByGroup    map[string]string
 
 	// ResolveEarlierFiles sets these two for DescribeStaleFiles. interruption wraps errInterrupted.
 	current      *currentFiles
@@ -116,8 +122,9 @@ type targetFile struct {
 	// checkTarget sets condition and attributes. They are nil after assumeFreeTarget.
 	condition  *metadatapb.Condition
 	attributes *metadatapb.Attributes
-	// siblings is set by reserveKeys.
+	// reserveKeys sets siblings and sources. Either may be nil.
 	siblings *metadatapb.Siblings
+	sources  *fileSources
 }
 
 // isStaged is false for a file that was reused in place.

@@ -43,6 +43,9 @@ func (p *Publisher) ResolveEarlierFiles(ctx context.Context, stage uint32) error
 			return p.recordIfStale(ctx, current, file)
 		})
 	}
+	if err == nil {
+		err = p.recordMovedFiles(ctx, current, runs)
+	}
 	if errors.Is(err, errInterrupted) {
 		p.interruption, err = err, nil
 	}

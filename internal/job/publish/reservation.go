@@ -127,6 +127,9 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 	if len(files) == 0 {
 		return nil
 	}
+	if err := p.findSources(ctx, files); err != nil {
+		return err
+	}
 	for _, publication := range publications {
 		publication.describeSiblings()
 		publication.mayHaveReservations = true
@@ -141,6 +144,7 @@ func (p *Publisher) reserveKeys(ctx context.Context, publications []*Publication
 			staged.Condition, staged.Attributes = freeCondition, freeAttributes
 			file.publication.fillProvenance(freeAttributes.Provenance)
 		}
+		file.sources.addTo(staged.Attributes.Provenance)
 	})
 	// The bucket may have asked for more copies since a file was staged, and its audit does not cover staged files.
 	clusterMap := p.objects.Member.GetMap()

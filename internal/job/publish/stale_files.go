@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -22,32 +23,56 @@ const maxListedStaleFileCount = 10
 func (p *Publisher) recordIfStale(ctx context.Context, current *currentFiles, file *earlierFile) error {
 	isStale, err := p.isStale(ctx, current, file)
 	if isStale {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.staleWriterIDs[strings.TrimPrefix(file.Key, p.plan.PublishPrefix)] = file.stored.Attributes.Provenance.JobId
+		p.recordStaleFile(file.FileLocation, file.stored)
 	}
 	return err
+}
+
+func (p *Publisher) recordStaleFile(location FileLocation, stored *metadatapb.Object) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.staleWriterIDs[strings.TrimPrefix(location.Key, p.plan.PublishPrefix)] = stored.Attributes.Provenance.JobId
+}
+
+// recordMovedFiles records the files that a related job has written with the commands of the current stage, but in another stage.
+func (p *Publisher) recordMovedFiles(ctx context.Context, current *currentFiles, runs map[string]*earlierRun) error {
+	hasMovedStage := func(run *earlierRun) bool { return run != nil && run.isRelated && len(run.movedPhases) > 0 }
+	if !slices.ContainsFunc(slices.Collect(maps.Values(runs)), hasMovedStage) {
+		return nil
+	}
+	return p.visitOtherOutputs(ctx, current, func(location FileLocation, stored *metadatapb.Object) error {
+		origin := stored.Attributes.Provenance
+		if run := runs[origin.JobId]; hasMovedStage(run) && run.isPublishedKey(location.Key) && origin.InputUrl == "" && slices.Contains(run.movedPhases, origin.Phase) {
+			p.recordStaleFile(location, stored)
+		}
+		return nil
+	})
 }
 
 // isStale reports whether file is from another run of one of this job's tasks, or from a task that the cohort has lost.
 // The files of another reduce command, of another step, and of an input that merely is not selected stand beside this job's.
 func (p *Publisher) isStale(ctx context.Context, current *currentFiles, file *earlierFile) (bool, error) {
-	run, stage := file.run, current.stage
+	run, stage, origin := file.run, current.stage, file.stored.Attributes.Provenance
 	hasSameTasks := stage == 0 || !run.hasKnownPrefix() || jobplan.HasSameStage(run.plan, p.plan, stage)
 	switch {
-	case !hasSameTasks && run.hasSameCommands && !jobplan.HasSameGrouping(run.plan, p.plan, stage):
-		// The same commands have divided the same data into other tasks.
-		return run.isRevision, nil
+	case !hasSameTasks && run.hasSameCommands && (file.hasSucceededAgain(current) || !jobplan.HasSameGrouping(run.plan, p.plan, stage)):
+		// The same commands have run after another number of maps, or in other tasks.
+		return run.isRelated, nil
 	case file.hasSucceededAgain(current):
-		return (hasSameTasks || run.hasSameCommands) && (run.isRevision || p.plan.Overwrites && jobplan.IsSameAnalysis(run.plan, p.plan, stage)), nil
+		return hasSameTasks && (run.isRevision || p.plan.Overwrites && jobplan.IsSameAnalysis(run.plan, p.plan, stage)), nil
 	case !run.isRelated || !hasSameTasks && !jobplan.HasSameGrouping(run.plan, p.plan, stage):
 		return false, nil
 	case p.plan.Table != nil:
 		return true, nil
-	case stage > 0:
-		return run.hasDeletedInput[file.taskKey] || run.isRemovedWithSameArguments(p.plan), nil
+	case stage == 0:
+		return p.isInputDeleted(ctx, origin.InputUrl)
+	case run.hasDeletedInput[file.taskKey]:
+		return true, nil
+	case origin.GroupInputUrl != "":
+		return p.isInputDeleted(ctx, origin.GroupInputUrl)
 	}
-	return p.isInputDeleted(ctx, file.stored.Attributes.Provenance.InputUrl)
+	// Nothing shows that a removed job of format version 4, or one with a table, has lost no input.
+	return len(run.plan.Stages) == 0 && (run.hasKnownPrefix() || run.hasSameCommands), nil
 }
 
 // isInputDeleted takes a result of jobplan.DescribeInput. It is false for a row.

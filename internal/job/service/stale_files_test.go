@@ -1,13 +1,14 @@
 package service_test
 
 import (
+	"fmt"
 	"os"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const (
@@ -108,6 +109,26 @@ func TestReuseNamesExactlyTheStaleFiles(t *testing.T) {
 			f.removeToTombstone(firstID)
 			f.requireStaleFiles(spec, "b")
 		},
+		"a removed job with other arguments": func(f *fixture) {
+			spec := f.runFirstJob(f.newGroupSpec())
+			firstID := spec.Reuse
+			spec.Inputs = []string{f.getURL("in/a*")}
+			spec = f.runFirstJob(spec)
+			f.removeToTombstone(firstID)
+			f.runToEnd(spec, api.JobSucceeded)
+			f.deleteKey("in/b1")
+			f.requireStaleFiles(spec, "b")
+		},
+		"a removed job with the same arguments and a list": func(f *fixture) {
+			spec := f.newGroupSpec()
+			spec.Inputs, spec.LiteralInputs = []string{f.getURL("in/a*")}, []string{f.getURL("in/b1")}
+			spec = f.runFirstJob(spec)
+			firstID := spec.Reuse
+			spec.LiteralInputs = nil
+			spec = f.runFirstJob(spec)
+			f.removeToTombstone(firstID)
+			f.runToEnd(spec, api.JobSucceeded)
+		},
 		"a deleted input of another group": func(f *fixture) {
 			spec := f.runFirstJob(f.newGroupSpec())
 			f.deleteKey("in/a2")
@@ -152,53 +173,85 @@ func TestFailedReduceTaskStopsOnlyItsOwnGroup(t *testing.T) {
 	require.Equal(t, "first", f.listPublishedNames())
 }
 
-func (f *fixture) hasSucceeded(spec api.JobSpec) bool {
-	return f.waitForStatus(f.submitJob(spec), func(status *api.JobStatus) bool { return status.State.IsFinal() }).State == api.JobSucceeded
-}
-
-func TestKnownBugIndexOfASheetJobOutlastsItsData(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, startCluster(t, 1))
-	f.putObjects(map[string]string{"in/a.dat": "old"})
-	index := f.newTableSpec("data\n@in/a.dat\n", mapPhase(`: >"$MOBULA_OUTPUT_DIR/a.dat.bai"`))
-	index.Publish = f.getURL("in/")
-	f.runToEnd(index, api.JobSucceeded)
-	f.putObjects(map[string]string{"in/a.dat": "new"})
-	spec := f.newSpec(mapPhase("true"))
-	spec.Inputs, spec.Sidecars = []string{f.getURL("in/a.dat")}, []string{".bai"}
-	testenv.ExpectBugIf(t, "N907", f.hasSucceeded(spec), "a task has read new data with the old index")
-}
-
-func TestKnownBugReducersFilesOutlastTheirRun(t *testing.T) {
+func TestIndexThatWasMadeWithoutItsDataIsChecked(t *testing.T) {
 	t.Parallel()
 	running := startCluster(t, 1)
-	t.Run("a removed job with other arguments", func(t *testing.T) {
+	const writeIndex = `: >"$MOBULA_OUTPUT_DIR/a.bai"`
+	writeData, readFiles := mapPhase(`cat >"$MOBULA_OUTPUT_DIR/a.bam"`), reducePhase(writeIndex, 1)
+	readFiles.Type = api.ReduceFiles
+	newReader := func(f *fixture) api.JobSpec {
+		reader := f.newSpec(mapPhase("true"))
+		reader.Inputs, reader.Sidecars = []string{f.getURL("published/a.bam")}, []string{".bam=.bai"}
+		return reader
+	}
+	for name, makeIndex := range map[string]func(*fixture){
+		"a row": func(f *fixture) {
+			spec := f.newTableSpec("data\n@published/a.bam\n", mapPhase(writeIndex))
+			spec.Publish = f.getURL("published/")
+			f.runToEnd(spec, api.JobSucceeded)
+		},
+		"a reducer of inputs": func(f *fixture) {
+			spec := f.newPublishingSpec(readFiles)
+			spec.Inputs = []string{f.getURL("published/*.bam")}
+			f.runToEnd(spec, api.JobSucceeded)
+		},
+		"a reducer of a map that replaces its input": func(f *fixture) {
+			f.putObjects(map[string]string{"published/a.bam": "OLD"})
+			spec := f.newPublishingSpec(mapPhase("tr A-Z a-z | "+writeData.Command), readFiles)
+			spec.Inputs, spec.Overwrite = []string{f.getURL("published/a.bam")}, true
+			f.runToEnd(spec, api.JobSucceeded)
+		},
+		"a reducer of reused files": func(f *fixture) {
+			f.deleteKey("published/a.bam")
+			spec := f.runFirstJob(f.newPublishingSpec(writeData, reducePhase("true", 1)))
+			spec.Phases[1] = readFiles
+			f.runToEnd(spec, api.JobSucceeded)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, running)
+			f.putObjects(map[string]string{"in/a": "old", "published/a.bam": "old"})
+			makeIndex(f)
+			f.putObjects(map[string]string{"published/a.bam": "old"})
+			f.runToEnd(newReader(f), api.JobSucceeded)
+			f.putObjects(map[string]string{"published/a.bam": "new"})
+			_, results := f.runToEnd(newReader(f), api.JobFailed)
+			require.Equal(t, []api.TaskErrorCode{api.InputUnavailable}, listResultCodes(results))
+		})
+	}
+	t.Run("data that the job has not had", func(t *testing.T) {
 		t.Parallel()
 		f := newFixture(t, running)
-		spec := f.runFirstJob(f.newGroupSpec())
-		firstID := spec.Reuse
-		spec.Inputs = []string{f.getURL("in/a*")}
-		spec = f.runFirstJob(spec)
-		f.removeToTombstone(firstID)
-		f.deleteKey("in/b1")
-		testenv.ExpectBugIf(t, "N908", f.hasSucceeded(spec), "a job has succeeded beside the file of a deleted input's group")
+		f.putObjects(map[string]string{"in/a": "new", "published/a.bam": "old"})
+		f.runToEnd(f.newPublishingSpec(readFiles), api.JobSucceeded)
+		f.putObjects(map[string]string{"published/a.bam": "new"})
+		f.runToEnd(newReader(f), api.JobSucceeded)
 	})
-	t.Run("an inserted map without --overwrite", func(t *testing.T) {
-		t.Parallel()
-		f := newFixture(t, running)
-		spec := f.newGroupSpec()
-		spec.Phases[1], spec.Overwrite = reducePhase(writeLineFiles, 1), false
-		spec = f.runFirstJob(spec)
-		spec.Phases = []api.Phase{spec.Phases[0], mapPhase("tr ab AB"), spec.Phases[1]}
-		testenv.ExpectBugIf(t, "N908", f.hasSucceeded(spec), "a job has succeeded beside the earlier files of its reduce command")
-	})
-	t.Run("an inserted reduce phase", func(t *testing.T) {
-		t.Parallel()
-		f := newFixture(t, running)
-		spec := f.newGroupSpec()
-		spec.Phases[1] = reducePhase(writeLineFiles, 1)
-		spec = f.runFirstJob(spec)
-		spec.Phases = []api.Phase{spec.Phases[0], reducePhase("tr a A", 1), spec.Phases[1]}
-		testenv.ExpectBugIf(t, "N908", f.hasSucceeded(spec), "a job has succeeded beside the earlier files of its reduce command")
-	})
+}
+
+func TestReuseNamesTheFilesOfAMovedReducer(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, 1)
+	for name, inserted := range map[string]api.Phase{"map": mapPhase("tr ab AB"), "reducer": reducePhase("tr ab AB", 1)} {
+		for _, isDropped := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " dropped ", isDropped), func(t *testing.T) {
+				t.Parallel()
+				f := newFixture(t, running)
+				f.putObjects(map[string]string{"in/a": "a\n"})
+				before := []api.Phase{mapPhase("cat"), reducePhase(writeLineFiles, 1)}
+				after, staleName := slices.Insert(slices.Clone(before), 1, inserted), "a"
+				if isDropped {
+					before, after, staleName = after, before, "A"
+				}
+				spec := f.runFirstJob(f.newPublishingSpec(before...))
+				firstID := spec.Reuse
+				spec.Phases = after
+				spec.Reuse = f.requireStaleFiles(spec, staleName)
+				f.removeToTombstone(firstID)
+				spec.Overwrite = true
+				f.requireStaleFiles(spec, staleName)
+			})
+		}
+	}
 }

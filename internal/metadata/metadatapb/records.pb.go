@@ -283,6 +283,10 @@ type Provenance struct {
 	IsShared bool `protobuf:"varint,10,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// The value of the group whose reducer wrote the named file.
 	Group string `protobuf:"bytes,11,opt,name=group,proto3" json:"group,omitempty"`
+	// One input of that group, in a job without a table. Since format version 5.
+	GroupInputUrl string `protobuf:"bytes,12,opt,name=group_input_url,json=groupInputUrl,proto3" json:"group_input_url,omitempty"`
+	// Set for an index that its task has written without its data, if the job has had that data. Since format version 5.
+	IndexedData *IndexedData `protobuf:"bytes,13,opt,name=indexed_data,json=indexedData,proto3" json:"indexed_data,omitempty"`
 	// Format version 1 only. The commands are now in the job's record.
 	InputUrl      string   `protobuf:"bytes,3,opt,name=input_url,json=inputUrl,proto3" json:"input_url,omitempty"`
 	InputVersion  string   `protobuf:"bytes,4,opt,name=input_version,json=inputVersion,proto3" json:"input_version,omitempty"`
@@ -377,6 +381,20 @@ func (x *Provenance) GetGroup() string {
 	return ""
 }
 
+func (x *Provenance) GetGroupInputUrl() string {
+	if x != nil {
+		return x.GroupInputUrl
+	}
+	return ""
+}
+
+func (x *Provenance) GetIndexedData() *IndexedData {
+	if x != nil {
+		return x.IndexedData
+	}
+	return nil
+}
+
 func (x *Provenance) GetInputUrl() string {
 	if x != nil {
 		return x.InputUrl
@@ -398,6 +416,60 @@ func (x *Provenance) GetCommands() []string {
 	return nil
 }
 
+// IndexedData identifies the bytes that lay beside an index for the job that made it.
+type IndexedData struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// See ComputeKeyHash.
+	KeyHash       uint64 `protobuf:"fixed64,1,opt,name=key_hash,json=keyHash,proto3" json:"key_hash,omitempty"`
+	Checksum      uint64 `protobuf:"fixed64,2,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexedData) Reset() {
+	*x = IndexedData{}
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexedData) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexedData) ProtoMessage() {}
+
+func (x *IndexedData) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexedData.ProtoReflect.Descriptor instead.
+func (*IndexedData) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IndexedData) GetKeyHash() uint64 {
+	if x != nil {
+		return x.KeyHash
+	}
+	return 0
+}
+
+func (x *IndexedData) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
 // Attributes are the properties of an object that its writer chooses.
 type Attributes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -414,7 +486,7 @@ type Attributes struct {
 
 func (x *Attributes) Reset() {
 	*x = Attributes{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +498,7 @@ func (x *Attributes) String() string {
 func (*Attributes) ProtoMessage() {}
 
 func (x *Attributes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[4]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +511,7 @@ func (x *Attributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attributes.ProtoReflect.Descriptor instead.
 func (*Attributes) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Attributes) GetHeaders() []*Pair {
@@ -494,7 +566,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +578,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[5]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +591,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lock) GetMode() clusterpb.RetentionMode {
@@ -603,7 +675,7 @@ type Object struct {
 
 func (x *Object) Reset() {
 	*x = Object{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +687,7 @@ func (x *Object) String() string {
 func (*Object) ProtoMessage() {}
 
 func (x *Object) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[6]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +700,7 @@ func (x *Object) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Object.ProtoReflect.Descriptor instead.
 func (*Object) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Object) GetKey() string {
@@ -772,7 +844,7 @@ type Siblings struct {
 
 func (x *Siblings) Reset() {
 	*x = Siblings{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +856,7 @@ func (x *Siblings) String() string {
 func (*Siblings) ProtoMessage() {}
 
 func (x *Siblings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[7]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +869,7 @@ func (x *Siblings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Siblings.ProtoReflect.Descriptor instead.
 func (*Siblings) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Siblings) GetAttemptHash() uint64 {
@@ -831,7 +903,7 @@ type PartRun struct {
 
 func (x *PartRun) Reset() {
 	*x = PartRun{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -843,7 +915,7 @@ func (x *PartRun) String() string {
 func (*PartRun) ProtoMessage() {}
 
 func (x *PartRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[8]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -856,7 +928,7 @@ func (x *PartRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRun.ProtoReflect.Descriptor instead.
 func (*PartRun) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PartRun) GetSize() int64 {
@@ -901,7 +973,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +985,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[9]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +998,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Condition) GetMustNotExist() bool {
@@ -1015,7 +1087,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1027,7 +1099,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[10]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1040,7 +1112,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Upload) GetKey() string {
@@ -1095,7 +1167,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1179,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[11]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1192,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Part) GetNumber() uint32 {
@@ -1191,7 +1263,7 @@ type Selector struct {
 
 func (x *Selector) Reset() {
 	*x = Selector{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1275,7 @@ func (x *Selector) String() string {
 func (*Selector) ProtoMessage() {}
 
 func (x *Selector) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[12]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1288,7 @@ func (x *Selector) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selector.ProtoReflect.Descriptor instead.
 func (*Selector) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Selector) GetBucket() *BucketRef {
@@ -1272,7 +1344,7 @@ type MatchRules struct {
 
 func (x *MatchRules) Reset() {
 	*x = MatchRules{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1356,7 @@ func (x *MatchRules) String() string {
 func (*MatchRules) ProtoMessage() {}
 
 func (x *MatchRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[13]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1369,7 @@ func (x *MatchRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MatchRules.ProtoReflect.Descriptor instead.
 func (*MatchRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MatchRules) GetDotElementCount() uint32 {
@@ -1325,7 +1397,7 @@ type SuffixRule struct {
 
 func (x *SuffixRule) Reset() {
 	*x = SuffixRule{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1409,7 @@ func (x *SuffixRule) String() string {
 func (*SuffixRule) ProtoMessage() {}
 
 func (x *SuffixRule) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[14]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1422,7 @@ func (x *SuffixRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SuffixRule.ProtoReflect.Descriptor instead.
 func (*SuffixRule) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SuffixRule) GetOldSuffix() string {
@@ -1386,7 +1458,7 @@ type NamedKey struct {
 
 func (x *NamedKey) Reset() {
 	*x = NamedKey{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1470,7 @@ func (x *NamedKey) String() string {
 func (*NamedKey) ProtoMessage() {}
 
 func (x *NamedKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1483,7 @@ func (x *NamedKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NamedKey.ProtoReflect.Descriptor instead.
 func (*NamedKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NamedKey) GetBucket() *BucketRef {
@@ -1473,7 +1545,7 @@ type PinnedObject struct {
 
 func (x *PinnedObject) Reset() {
 	*x = PinnedObject{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1557,7 @@ func (x *PinnedObject) String() string {
 func (*PinnedObject) ProtoMessage() {}
 
 func (x *PinnedObject) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1570,7 @@ func (x *PinnedObject) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinnedObject.ProtoReflect.Descriptor instead.
 func (*PinnedObject) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinnedObject) GetBucketId() uint64 {
@@ -1559,7 +1631,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1643,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1656,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Job) GetId() string {
@@ -1656,7 +1728,7 @@ type JobIndexEntry struct {
 
 func (x *JobIndexEntry) Reset() {
 	*x = JobIndexEntry{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1740,7 @@ func (x *JobIndexEntry) String() string {
 func (*JobIndexEntry) ProtoMessage() {}
 
 func (x *JobIndexEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1753,7 @@ func (x *JobIndexEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobIndexEntry.ProtoReflect.Descriptor instead.
 func (*JobIndexEntry) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JobIndexEntry) GetSubmittedUnixMs() int64 {
@@ -1733,7 +1805,7 @@ type TaskResult struct {
 
 func (x *TaskResult) Reset() {
 	*x = TaskResult{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1817,7 @@ func (x *TaskResult) String() string {
 func (*TaskResult) ProtoMessage() {}
 
 func (x *TaskResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1830,7 @@ func (x *TaskResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskResult.ProtoReflect.Descriptor instead.
 func (*TaskResult) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TaskResult) GetJobId() string {
@@ -1851,7 +1923,7 @@ type OutputRange struct {
 
 func (x *OutputRange) Reset() {
 	*x = OutputRange{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1935,7 @@ func (x *OutputRange) String() string {
 func (*OutputRange) ProtoMessage() {}
 
 func (x *OutputRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1948,7 @@ func (x *OutputRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputRange.ProtoReflect.Descriptor instead.
 func (*OutputRange) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *OutputRange) GetOffset() int64 {
@@ -1913,7 +1985,7 @@ type OutputNaming struct {
 
 func (x *OutputNaming) Reset() {
 	*x = OutputNaming{}
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1925,7 +1997,7 @@ func (x *OutputNaming) String() string {
 func (*OutputNaming) ProtoMessage() {}
 
 func (x *OutputNaming) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_metadatapb_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1938,7 +2010,7 @@ func (x *OutputNaming) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputNaming.ProtoReflect.Descriptor instead.
 func (*OutputNaming) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_metadatapb_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutputNaming) GetBucketId() uint64 {
@@ -1984,7 +2056,7 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\talgorithm\x18\x01 \x01(\tR\talgorithm\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x1c\n" +
 	"\tcomposite\x18\x03 \x01(\bR\tcomposite\x12!\n" +
-	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xee\x02\n" +
+	"\fpart_digests\x18\x04 \x01(\fR\vpartDigests\"\xd7\x03\n" +
 	"\n" +
 	"Provenance\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
@@ -1995,10 +2067,15 @@ const file_internal_metadata_metadatapb_records_proto_rawDesc = "" +
 	"\x0fkey_suffix_size\x18\t \x01(\rR\rkeySuffixSize\x12\x1b\n" +
 	"\tis_shared\x18\n" +
 	" \x01(\bR\bisShared\x12\x14\n" +
-	"\x05group\x18\v \x01(\tR\x05group\x12\x1b\n" +
+	"\x05group\x18\v \x01(\tR\x05group\x12&\n" +
+	"\x0fgroup_input_url\x18\f \x01(\tR\rgroupInputUrl\x12?\n" +
+	"\findexed_data\x18\r \x01(\v2\x1c.mobula.metadata.IndexedDataR\vindexedData\x12\x1b\n" +
 	"\tinput_url\x18\x03 \x01(\tR\binputUrl\x12#\n" +
 	"\rinput_version\x18\x04 \x01(\tR\finputVersion\x12\x1a\n" +
-	"\bcommands\x18\x06 \x03(\tR\bcommands\"\xa1\x02\n" +
+	"\bcommands\x18\x06 \x03(\tR\bcommands\"D\n" +
+	"\vIndexedData\x12\x19\n" +
+	"\bkey_hash\x18\x01 \x01(\x06R\akeyHash\x12\x1a\n" +
+	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\"\xa1\x02\n" +
 	"\n" +
 	"Attributes\x12/\n" +
 	"\aheaders\x18\x01 \x03(\v2\x15.mobula.metadata.PairR\aheaders\x12)\n" +
@@ -2168,71 +2245,73 @@ func file_internal_metadata_metadatapb_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_metadatapb_records_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_metadata_metadatapb_records_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_metadata_metadatapb_records_proto_goTypes = []any{
 	(LegalHold)(0),               // 0: mobula.metadata.LegalHold
 	(*BucketRef)(nil),            // 1: mobula.metadata.BucketRef
 	(*Pair)(nil),                 // 2: mobula.metadata.Pair
 	(*ClientChecksum)(nil),       // 3: mobula.metadata.ClientChecksum
 	(*Provenance)(nil),           // 4: mobula.metadata.Provenance
-	(*Attributes)(nil),           // 5: mobula.metadata.Attributes
-	(*Lock)(nil),                 // 6: mobula.metadata.Lock
-	(*Object)(nil),               // 7: mobula.metadata.Object
-	(*Siblings)(nil),             // 8: mobula.metadata.Siblings
-	(*PartRun)(nil),              // 9: mobula.metadata.PartRun
-	(*Condition)(nil),            // 10: mobula.metadata.Condition
-	(*Upload)(nil),               // 11: mobula.metadata.Upload
-	(*Part)(nil),                 // 12: mobula.metadata.Part
-	(*Selector)(nil),             // 13: mobula.metadata.Selector
-	(*MatchRules)(nil),           // 14: mobula.metadata.MatchRules
-	(*SuffixRule)(nil),           // 15: mobula.metadata.SuffixRule
-	(*NamedKey)(nil),             // 16: mobula.metadata.NamedKey
-	(*PinnedObject)(nil),         // 17: mobula.metadata.PinnedObject
-	(*Job)(nil),                  // 18: mobula.metadata.Job
-	(*JobIndexEntry)(nil),        // 19: mobula.metadata.JobIndexEntry
-	(*TaskResult)(nil),           // 20: mobula.metadata.TaskResult
-	(*OutputRange)(nil),          // 21: mobula.metadata.OutputRange
-	(*OutputNaming)(nil),         // 22: mobula.metadata.OutputNaming
-	(clusterpb.Versioning)(0),    // 23: mobula.cluster.Versioning
-	(*clusterpb.ObjectLock)(nil), // 24: mobula.cluster.ObjectLock
-	(*blobpb.WriteID)(nil),       // 25: mobula.blob.WriteID
-	(clusterpb.RetentionMode)(0), // 26: mobula.cluster.RetentionMode
-	(*blobpb.Blob)(nil),          // 27: mobula.blob.Blob
+	(*IndexedData)(nil),          // 5: mobula.metadata.IndexedData
+	(*Attributes)(nil),           // 6: mobula.metadata.Attributes
+	(*Lock)(nil),                 // 7: mobula.metadata.Lock
+	(*Object)(nil),               // 8: mobula.metadata.Object
+	(*Siblings)(nil),             // 9: mobula.metadata.Siblings
+	(*PartRun)(nil),              // 10: mobula.metadata.PartRun
+	(*Condition)(nil),            // 11: mobula.metadata.Condition
+	(*Upload)(nil),               // 12: mobula.metadata.Upload
+	(*Part)(nil),                 // 13: mobula.metadata.Part
+	(*Selector)(nil),             // 14: mobula.metadata.Selector
+	(*MatchRules)(nil),           // 15: mobula.metadata.MatchRules
+	(*SuffixRule)(nil),           // 16: mobula.metadata.SuffixRule
+	(*NamedKey)(nil),             // 17: mobula.metadata.NamedKey
+	(*PinnedObject)(nil),         // 18: mobula.metadata.PinnedObject
+	(*Job)(nil),                  // 19: mobula.metadata.Job
+	(*JobIndexEntry)(nil),        // 20: mobula.metadata.JobIndexEntry
+	(*TaskResult)(nil),           // 21: mobula.metadata.TaskResult
+	(*OutputRange)(nil),          // 22: mobula.metadata.OutputRange
+	(*OutputNaming)(nil),         // 23: mobula.metadata.OutputNaming
+	(clusterpb.Versioning)(0),    // 24: mobula.cluster.Versioning
+	(*clusterpb.ObjectLock)(nil), // 25: mobula.cluster.ObjectLock
+	(*blobpb.WriteID)(nil),       // 26: mobula.blob.WriteID
+	(clusterpb.RetentionMode)(0), // 27: mobula.cluster.RetentionMode
+	(*blobpb.Blob)(nil),          // 28: mobula.blob.Blob
 }
 var file_internal_metadata_metadatapb_records_proto_depIdxs = []int32{
-	23, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
-	24, // 1: mobula.metadata.BucketRef.object_lock:type_name -> mobula.cluster.ObjectLock
-	25, // 2: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
-	2,  // 3: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
-	2,  // 4: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
-	3,  // 5: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
-	4,  // 6: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
-	6,  // 7: mobula.metadata.Attributes.requested_lock:type_name -> mobula.metadata.Lock
-	26, // 8: mobula.metadata.Lock.mode:type_name -> mobula.cluster.RetentionMode
-	0,  // 9: mobula.metadata.Lock.legal_hold:type_name -> mobula.metadata.LegalHold
-	27, // 10: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
-	5,  // 11: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
-	9,  // 12: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
-	8,  // 13: mobula.metadata.Object.siblings:type_name -> mobula.metadata.Siblings
-	6,  // 14: mobula.metadata.Object.lock:type_name -> mobula.metadata.Lock
-	25, // 15: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
-	5,  // 16: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
-	5,  // 17: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
-	27, // 18: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
-	3,  // 19: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
-	1,  // 20: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
-	14, // 21: mobula.metadata.Selector.rules:type_name -> mobula.metadata.MatchRules
-	1,  // 22: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
-	7,  // 23: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
-	19, // 24: mobula.metadata.Job.index_entry:type_name -> mobula.metadata.JobIndexEntry
-	25, // 25: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
-	7,  // 26: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
-	21, // 27: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	24, // 0: mobula.metadata.BucketRef.versioning:type_name -> mobula.cluster.Versioning
+	25, // 1: mobula.metadata.BucketRef.object_lock:type_name -> mobula.cluster.ObjectLock
+	26, // 2: mobula.metadata.Provenance.input_id:type_name -> mobula.blob.WriteID
+	5,  // 3: mobula.metadata.Provenance.indexed_data:type_name -> mobula.metadata.IndexedData
+	2,  // 4: mobula.metadata.Attributes.headers:type_name -> mobula.metadata.Pair
+	2,  // 5: mobula.metadata.Attributes.tags:type_name -> mobula.metadata.Pair
+	3,  // 6: mobula.metadata.Attributes.checksum:type_name -> mobula.metadata.ClientChecksum
+	4,  // 7: mobula.metadata.Attributes.provenance:type_name -> mobula.metadata.Provenance
+	7,  // 8: mobula.metadata.Attributes.requested_lock:type_name -> mobula.metadata.Lock
+	27, // 9: mobula.metadata.Lock.mode:type_name -> mobula.cluster.RetentionMode
+	0,  // 10: mobula.metadata.Lock.legal_hold:type_name -> mobula.metadata.LegalHold
+	28, // 11: mobula.metadata.Object.blob:type_name -> mobula.blob.Blob
+	6,  // 12: mobula.metadata.Object.attributes:type_name -> mobula.metadata.Attributes
+	10, // 13: mobula.metadata.Object.part_runs:type_name -> mobula.metadata.PartRun
+	9,  // 14: mobula.metadata.Object.siblings:type_name -> mobula.metadata.Siblings
+	7,  // 15: mobula.metadata.Object.lock:type_name -> mobula.metadata.Lock
+	26, // 16: mobula.metadata.Condition.source_blob_id:type_name -> mobula.blob.WriteID
+	6,  // 17: mobula.metadata.Condition.source_attributes:type_name -> mobula.metadata.Attributes
+	6,  // 18: mobula.metadata.Upload.attributes:type_name -> mobula.metadata.Attributes
+	28, // 19: mobula.metadata.Part.blob:type_name -> mobula.blob.Blob
+	3,  // 20: mobula.metadata.Part.checksum:type_name -> mobula.metadata.ClientChecksum
+	1,  // 21: mobula.metadata.Selector.bucket:type_name -> mobula.metadata.BucketRef
+	15, // 22: mobula.metadata.Selector.rules:type_name -> mobula.metadata.MatchRules
+	1,  // 23: mobula.metadata.NamedKey.bucket:type_name -> mobula.metadata.BucketRef
+	8,  // 24: mobula.metadata.PinnedObject.object:type_name -> mobula.metadata.Object
+	20, // 25: mobula.metadata.Job.index_entry:type_name -> mobula.metadata.JobIndexEntry
+	26, // 26: mobula.metadata.TaskResult.output_blob_id:type_name -> mobula.blob.WriteID
+	8,  // 27: mobula.metadata.TaskResult.output:type_name -> mobula.metadata.Object
+	22, // 28: mobula.metadata.TaskResult.range:type_name -> mobula.metadata.OutputRange
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_metadatapb_records_proto_init() }
@@ -2246,7 +2325,7 @@ func file_internal_metadata_metadatapb_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_metadatapb_records_proto_rawDesc), len(file_internal_metadata_metadatapb_records_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,154 @@
+package publish
+
+// A provenance names the input of a map. Two further sources let later jobs tell that a file is out of date:
+// the data of an index, and an input of a group. They outlast the job's results. See journal/stale-files.md.
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/rpc"
+)
+
+// fileSources are those fields of a file's provenance that its result lacks.
+type fileSources struct {
+	indexedData   *metadatapb.IndexedData
+	groupInputURL string
+}
+
+func (s *fileSources) addTo(origin *metadatapb.Provenance) {
+	if s != nil {
+		origin.IndexedData, origin.GroupInputUrl = s.indexedData, s.groupInputURL
+	}
+}
+
+// findSources sets the sources of files, which are staged, of one stage, and at least one.
+func (p *Publisher) findSources(ctx context.Context, files []*targetFile) error {
+	if p.plan.PublishBucket == nil || format.GetActive() < format.Version5 {
+		return nil
+	}
+	inputByGroup, err := p.listGroupInputs(ctx, files[0].publication.stage)
+	if err != nil {
+		return err
+	}
+	for _, file := range files {
+		if group := file.publication.group; group != nil {
+			file.sources = &fileSources{groupInputURL: inputByGroup[*group]}
+		}
+	}
+	return ignoreDeletedBucket(p.findIndexedData(ctx, files))
+}
+
+// listGroupInputs returns the URL of the first input of each group of the stage. A table's groups need none.
+func (p *Publisher) listGroupInputs(ctx context.Context, stage uint32) (map[string]string, error) {
+	if p.plan.Table != nil || !jobplan.HasGroups(p.plan, stage) {
+		return nil, nil
+	}
+	p.groupInputMutex.Lock()
+	defer p.groupInputMutex.Unlock()
+	if p.groupInputStage == stage {
+		return p.inputByGroup, nil
+	}
+	grouping, err := jobplan.NewGrouping(p.plan.Stages[stage])
+	if err != nil {
+		return nil, err
+	}
+	inputByGroup := map[string]string{}
+	err = p.visitResults(ctx, p.plan, 0, func(publications []*Publication, _ bool) error {
+		for _, publication := range publications {
+			if group, hasGroup := grouping.FindGroup(publication.rowKey, nil); hasGroup && inputByGroup[group] == "" {
+				inputByGroup[group] = publication.getTaskName()
+			}
+		}
+		return nil
+	})
+	if err == nil {
+		p.groupInputStage, p.inputByGroup = stage, inputByGroup
+	}
+	return inputByGroup, err
+}
+
+// findIndexedData records, for each index that its task has written without its data, which data the job has had
+// beside it: a file of an earlier stage, or else what its snapshot has pinned.
+func (p *Publisher) findIndexedData(ctx context.Context, files []*targetFile) error {
+	var indexes, data []*targetFile
+	for _, file := range files {
+		dataKeys := jobplan.ListIndexedKeys(file.Key)
+		if slices.ContainsFunc(dataKeys, file.publication.hasKey) {
+			continue
+		}
+		for _, key := range dataKeys {
+			indexes, data = append(indexes, file), append(data, &targetFile{FileLocation: FileLocation{file.Bucket, key}})
+		}
+	}
+	objects, err := p.findPinnedFiles(ctx, data)
+	if stage := files[0].publication.stage; err == nil && stage > 0 {
+		err = p.addEarlierStageFiles(ctx, stage, data, objects)
+	}
+	// The first of an index's keys takes precedence.
+	for position, index := range slices.Backward(indexes) {
+		if stored := objects[data[position]]; stored != nil {
+			if index.sources == nil {
+				index.sources = new(fileSources)
+			}
+			keyHash := jobplan.ComputeKeyHash(index.Bucket.Id, data[position].Key)
+			index.sources.indexedData = &metadatapb.IndexedData{KeyHash: keyHash, Checksum: stored.Blob.GetChecksum()}
+		}
+	}
+	return err
+}
+
+// hasKey relies on the order of a result's files.
+func (p *Publication) hasKey(key string) bool {
+	_, isFound := slices.BinarySearchFunc(p.files, key, func(file *targetFile, key string) int { return strings.Compare(file.Key, key) })
+	return isFound
+}
+
+// findPinnedFiles returns the objects that the job's snapshot has for files, which lie under the --publish prefix.
+func (p *Publisher) findPinnedFiles(ctx context.Context, files []*targetFile) (map[*targetFile]*metadatapb.Object, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	objects, bucket := map[*targetFile]*metadatapb.Object{}, p.plan.PublishBucket
+	isPublishBucket := func(other *clusterpb.Bucket) bool { return other.Id == bucket.Id }
+	if p.plan.SnapshotId == "" || !slices.ContainsFunc(p.plan.Buckets, isPublishBucket) {
+		return objects, nil
+	}
+	keys := make([]*metadatapb.NamedKey, len(files))
+	for index, file := range files {
+		keys[index] = jobplan.NewNamedKey(p.plan, bucket.Id, file.Key)
+		keys[index].MayBeUnpinned = true
+	}
+	return objects, p.retry(func() error {
+		pinned, err := jobplan.GetPinnedObjects(ctx, p.objects.Metadata, p.plan, keys...)
+		if rpc.IsTransient(err) {
+			return err
+		}
+		// A restore that has dropped the snapshot also refuses the reservation.
+		for index, found := range pinned {
+			objects[files[index]] = found.GetObject()
+		}
+		return nil
+	})
+}
+
+// addEarlierStageFiles adds to objects those of files that this job has published, or reused in place, before stage.
+func (p *Publisher) addEarlierStageFiles(ctx context.Context, stage uint32, files []*targetFile, objects map[*targetFile]*metadatapb.Object) error {
+	return p.visitFiles(ctx, files, func(file *targetFile) error {
+		stored, err := findObject(ctx, p.objects, file.FileLocation)
+		origin := stored.GetAttributes().GetProvenance()
+		isEarlier := p.isOwnObject(stored) && origin.Phase < p.plan.Stages[stage].FirstPhase
+		isReused := origin != nil && p.current != nil && p.current.hasName[strings.TrimPrefix(file.Key, p.plan.PublishPrefix)]
+		if isEarlier || isReused {
+			p.mutex.Lock()
+			defer p.mutex.Unlock()
+			objects[file] = stored
+		}
+		return err
+	})
+}
