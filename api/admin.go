@@ -69,6 +69,25 @@ type SiteStatus struct {
 	FreeBytes          uint64 `json:"free_bytes"`
 	PendingRepairCount uint64 `json:"pending_repair_count"`
 	GarbageCount       int64  `json:"garbage_count"`
+	// Join is set while a joining site receives and verifies its copies. PendingRepairCount then includes those that it lacks.
+	Join *SiteJoinStatus `json:"join,omitempty"`
+}
+
+// SiteJoinStatus is the progress of a site's return.
+type SiteJoinStatus struct {
+	// CheckedRecordCount counts the records that have been found with their copies in the site, and CheckedShardCount
+	// the shards in which all have.
+	CheckedRecordCount int64 `json:"checked_record_count"`
+	CheckedShardCount  int   `json:"checked_shard_count"`
+	// The site's nodes that answer have read VerifiedBytes of the TotalBytes that they held when the return began.
+	VerifiedBytes int64 `json:"verified_bytes"`
+	TotalBytes    int64 `json:"total_bytes"`
+	// VerifiedNodeCount counts the storage nodes that have read all their copies and have none to repair.
+	VerifiedNodeCount int `json:"verified_node_count"`
+	// UnverifiedNodes names the others.
+	UnverifiedNodes []string `json:"unverified_nodes"`
+	// Blockers says what the shards wait for.
+	Blockers []string `json:"blockers"`
 }
 
 // NodeStatus is a node's configuration and its last heartbeat.

@@ -24,4 +24,4 @@ The case above now ends after 8 s, in one run on a loaded machine.
 - A copy still moves at the link's speed, and is paid for afterwards. So each shard can be one large copy ahead of the budget.
 - For a second after other shards have started, the sum can be twice the rate.
 - A scan that waits for its second large copy does not read its next page. The bandwidth is fully used then.
-- The cap of 5,000 copies a second (N842) now rises with a bandwidth above the default. The default stays: each move is a metadata write, and the effect of more on users' writes needs a large cluster to measure.
+- The cap of 5,000 copies a second (N842) now rises with a bandwidth above the default. It has since become [a cap for each emptied node](site-return.md#pacing).

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/maintenance/topology"
 )
 
 func newAdminStatusCommand() *cobra.Command {
@@ -31,6 +32,21 @@ func newAdminStatusCommand() *cobra.Command {
 	return command
 }
 
+func printSiteJoin(output io.Writer, site api.SiteStatus, shardCount uint32) {
+	join := site.Join
+	fmt.Fprintf(output, "%s is joining, and lacks about %d copies\n", escapeText(site.Name), site.PendingRepairCount)
+	fmt.Fprintf(output, "  records: %d checked; %d of %d shards complete\n", join.CheckedRecordCount, join.CheckedShardCount, shardCount)
+	fmt.Fprintf(output, "  copies: %s of %s verified; %d of %d nodes complete\n", formatBytes(join.VerifiedBytes),
+		formatBytes(join.TotalBytes), join.VerifiedNodeCount, join.VerifiedNodeCount+len(join.UnverifiedNodes))
+	if len(join.UnverifiedNodes) > 0 {
+		fmt.Fprintln(output, "  incomplete:", escapeText(topology.FormatNames(join.UnverifiedNodes)))
+	}
+	for _, blocker := range join.Blockers {
+		fmt.Fprintln(output, "  waiting:", escapeText(blocker))
+	}
+	fmt.Fprintln(output)
+}
+
 func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 	fmt.Fprintf(output, "%s: %s\n\n", status.Health, escapeText(cmp.Or(strings.Join(status.Problems, "; "), "writes are durable in both sites")))
 	for _, group := range status.Groups {
@@ -42,6 +58,11 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 		fmt.Fprintf(output, "warning: %s\n\n", escapeText(warning))
 	}
 	printRecoveryStatus(output, status)
+	for _, site := range status.Sites {
+		if site.Join != nil {
+			printSiteJoin(output, site, status.ShardCount)
+		}
+	}
 	table := newTable(output)
 	printRow(table, "SITE", "STATE", "REACHABLE", "LIVE NODES", "FREE", "REPAIR", "GARBAGE")
 	for _, site := range status.Sites {

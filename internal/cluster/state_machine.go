@@ -187,6 +187,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 		return nil, err
 	}
 	rows = advancePlacementEpoch(s.working, version, command, rows)
+	advanceSiteJoinVersion(s.working, version, command, rows)
 	if err := s.writeRows(batch, version, rows); err != nil {
 		return nil, err
 	}

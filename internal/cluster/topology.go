@@ -34,6 +34,15 @@ func (m *Map) GetLastJoiningSite() string {
 	return cmp.Or(m.GetJoiningSite(), m.settings.GetLastJoiningSite())
 }
 
+// GetSiteJoinVersion identifies the return of a site that is a data site and still joins. A check of its copies holds
+// only under the same value. It is 0 without such a site, and if the return has begun under format version 4.
+func (m *Map) GetSiteJoinVersion() uint64 {
+	if m.settings.GetSiteJoinVersion() == 0 || !slices.Contains(m.GetDataSites(), m.GetJoiningSite()) {
+		return 0
+	}
+	return max(m.settings.SiteJoinVersion, m.settings.RecoveryVersion)
+}
+
 // GetSiteReturnGenerationSum returns the sum of the shards' recovery generations at the last completed return of a site.
 func (m *Map) GetSiteReturnGenerationSum() uint64 { return m.settings.GetSiteReturnGenerationSum() }
 
@@ -72,6 +81,20 @@ func advancePlacementEpoch(m *Map, version uint64, command *clusterpb.Command, r
 		rows = append(rows, newSettingsRow(settings))
 	}
 	return rows
+}
+
+// advanceSiteJoinVersion follows advancePlacementEpoch. The state of a node and the copy count of a bucket keep the
+// version, because a drain is the remedy for a node that the joining site has lost.
+func advanceSiteJoinVersion(m *Map, version uint64, command *clusterpb.Command, rows []*clusterpb.Row) {
+	if len(rows) == 0 || rows[0].GetSettings() == nil || command.FormatVersion < format.Version5 {
+		return
+	}
+	switch settings := rows[0].GetSettings(); {
+	case settings.JoiningSite == "":
+		settings.SiteJoinVersion = 0
+	case settings.JoiningSite != m.GetJoiningSite() || settings.PlacementEpoch == version:
+		settings.SiteJoinVersion = version
+	}
 }
 
 func changeTopology(m *Map, change *clusterpb.TopologyChange, formatVersion uint32) ([]*clusterpb.Row, error) {

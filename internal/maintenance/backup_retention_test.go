@@ -95,7 +95,7 @@ func TestDeletionOfALostObjectLeavesOnlyItsBackupDamaged(t *testing.T) {
 	for _, stored := range copies {
 		require.NoError(t, f.GetNode(f.getNodeName(stored)).Store.DeleteCopies([]*blobpb.WriteID{stored.Id}))
 	}
-	hasCopies, err := maintenance.HasCopiesInSite(f.ctx, f.objects, 0, "west")
+	hasCopies, err := new(maintenance.CentralSiteScan).Advance(f.ctx, f.objects, "west")
 	require.True(t, hasCopies, "the lost object would keep a site joining: %v", err)
 	f.waitForHealth(api.HealthDegraded, "lists deleted objects that have no intact copy")
 	require.NoError(t, f.client.ReleaseBackup(f.ctx, backup.ID))

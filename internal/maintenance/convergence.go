@@ -24,9 +24,9 @@ const (
 	maxAuditInterval      = 7 * 24 * time.Hour
 	// auditRowsPerSecond limits a scan of all records of one shard.
 	auditRowsPerSecond = 50_000
-	// defaultMovesPerSecond limits all shards' scans together, unless the bandwidth is above its default. Each move is
-	// a metadata write, and a lost node's copies are all read from its ten or so partners, however large the cluster is.
-	defaultMovesPerSecond = 5000
+	// evacuationMovesPerSecond limits the moves off one node, unless the bandwidth is above its default. Its copies are
+	// all read from its ten or so partners, however large the cluster is.
+	evacuationMovesPerSecond = 5000
 	// A scan that keeps failing backs off to retryIntervalFactor times its own duration.
 	retryIntervalFactor = 4
 	// maxConcurrentEvacuations bounds the nodes that one shard empties at a time. They share its bandwidth.
@@ -85,7 +85,7 @@ func (w *shardWorker) observeCluster(context.Context) error {
 	isActive := term != 0 && w.canConfirmMoves()
 	if isActive {
 		w.audit.collectResult(maxAuditInterval)
-		w.startIfDue(w.audit, w.auditRecords)
+		w.startIfDue(w.audit, w.selectAuditPass())
 	} else if w.audit.stop(); w.audit.singleCopies != nil {
 		w.audit = &scan{} // The next leadership counts again.
 	}
@@ -112,13 +112,24 @@ func (w *shardWorker) updateEvacuations(t topology, isSelected func(nodeState) b
 		if w.evacuations[node] == nil {
 			w.evacuations[node] = &scan{}
 		}
-		readRecords := func(ctx context.Context, visit pageVisitor) error {
-			return scanCopies(ctx, w.objects, w.shardID, node, visit)
-		}
-		if w.startIfDue(w.evacuations[node], readRecords) {
+		if w.startIfDue(w.evacuations[node], func(ctx context.Context) scanResult { return w.evacuateNode(ctx, node) }) {
 			runningCount++
 		}
 	}
+}
+
+func (w *shardWorker) evacuateNode(ctx context.Context, node rpc.NodeID) scanResult {
+	var moves pacer
+	getRate := func() float64 {
+		factor := max(w.getRepairBandwidth()/w.computeDefaultBandwidth(), 1)
+		return evacuationMovesPerSecond * factor / float64(w.budget.countBusyShards())
+	}
+	return w.convergeRecords(ctx, convergencePass{
+		readRecords: func(ctx context.Context, visit pageVisitor) error {
+			return scanCopies(ctx, w.objects, w.shardID, node, visit)
+		},
+		waitForMove: func(ctx context.Context) error { return moves.waitAtVariableRate(ctx, 1, getRate) },
+	})
 }
 
 type pageVisitor = func(page []*metadatapb.BlobRecord) error
@@ -131,6 +142,8 @@ type scan struct {
 	result chan scanResult
 	// singleCopies is that of the last pass that has one.
 	singleCopies *clusterpb.SingleCopies
+	// hasCaughtUp is set once a pass of catchUpSite has added no copy.
+	hasCaughtUp bool
 }
 
 type scanResult struct {
@@ -138,6 +151,7 @@ type scanResult struct {
 	misplacedCount, deferredCount int64
 	// singleCopies is set if the pass has read all its records, with one data site.
 	singleCopies *clusterpb.SingleCopies
+	hasCaughtUp  bool
 	duration     time.Duration
 	err          error
 }
@@ -165,6 +179,10 @@ func (c *scan) collectResult(maxInterval time.Duration) {
 	c.stop()
 	result := <-c.result
 	c.singleCopies = cmp.Or(result.singleCopies, c.singleCopies)
+	if result.hasCaughtUp {
+		c.hasCaughtUp = true
+		return
+	}
 	if result.deferredCount > 0 {
 		maxInterval = min(maxInterval, maxEvacuationInterval)
 	}
@@ -177,21 +195,31 @@ func (c *scan) collectResult(maxInterval time.Duration) {
 	}
 }
 
-// startIfDue reports whether it has started a pass over the records that readRecords visits.
-func (w *shardWorker) startIfDue(c *scan, readRecords func(context.Context, pageVisitor) error) bool {
+// startIfDue reports whether it has started a pass.
+func (w *shardWorker) startIfDue(c *scan, runPass func(context.Context) scanResult) bool {
 	if c.isRunning() || !c.schedule.isDue() || !c.retry.isDue() {
 		return false
 	}
 	ctx, cancel := context.WithCancel(w.ctx)
 	result := make(chan scanResult, 1)
 	c.cancel, c.result = cancel, result
-	w.goroutines.Go(func() { result <- w.convergeRecords(ctx, readRecords) })
+	w.goroutines.Go(func() { result <- runPass(ctx) })
 	return true
 }
 
-func (w *shardWorker) auditRecords(ctx context.Context, visit pageVisitor) error {
+func (w *shardWorker) selectAuditPass() func(context.Context) scanResult {
+	if siteScan := w.getSiteScan(); siteScan != nil && !siteScan.IsComplete && !w.audit.hasCaughtUp {
+		return func(ctx context.Context) scanResult { return w.catchUpSite(ctx, siteScan.Cursor) }
+	}
+	readRecords := func(ctx context.Context, visit pageVisitor) error { return w.auditRecords(ctx, nil, visit) }
+	return func(ctx context.Context) scanResult {
+		return w.convergeRecords(ctx, convergencePass{readRecords: readRecords})
+	}
+}
+
+func (w *shardWorker) auditRecords(ctx context.Context, cursor []byte, visit pageVisitor) error {
 	var rows pacer
-	return w.objects.Metadata.ScanRecords(ctx, w.shardID, func(page []*metadatapb.BlobRecord) error {
+	return w.objects.Metadata.ScanRecordsFrom(ctx, w.shardID, cursor, func(page []*metadatapb.BlobRecord) error {
 		if err := rows.waitForTurn(ctx, int64(len(page)), auditRowsPerSecond); err != nil {
 			return err
 		}
@@ -199,13 +227,20 @@ func (w *shardWorker) auditRecords(ctx context.Context, visit pageVisitor) error
 	})
 }
 
+// convergencePass describes a call of convergeRecords.
+type convergencePass struct {
+	readRecords func(context.Context, pageVisitor) error
+	// keepsSurplus leaves out the steps that add no copy.
+	keepsSurplus bool
+	// waitForMove precedes the move of each blob, and recordMove follows its success. Both may be nil.
+	waitForMove func(context.Context) error
+	recordMove  func(first step)
+}
+
 // convergeRecords moves the misplaced blobs among the records. One that fails does not stop the others.
-func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(context.Context, pageVisitor) error) (result scanResult) {
+func (w *shardWorker) convergeRecords(ctx context.Context, pass convergencePass) (result scanResult) {
 	startTime := time.Now()
 	pool := newTransferPool(&w.transfers, func() float64 { return w.getRepairBandwidth() / float64(w.budget.countBusyShards()) })
-	pool.getMinCost = func() int64 {
-		return max(minCopyCost, int64(min(w.getRepairBandwidth(), w.computeDefaultBandwidth()))/defaultMovesPerSecond)
-	}
 	var refusedCount, singleCount, singleBytes atomic.Int64
 	isLoneSite := w.objects.Member.GetMap().HasLoneSite()
 	countIfSingle := func(t topology, record *metadatapb.BlobRecord) {
@@ -214,7 +249,7 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 			singleBytes.Add(record.Blob.Size)
 		}
 	}
-	err := readRecords(ctx, func(page []*metadatapb.BlobRecord) error {
+	err := pass.readRecords(ctx, func(page []*metadatapb.BlobRecord) error {
 		// The loop waits for each transfer's turn, and small copies make the most objects safe for their bytes.
 		slices.SortStableFunc(page, func(a, b *metadatapb.BlobRecord) int {
 			return cmp.Compare(getCostClass(a.Blob.GetSize()), getCostClass(b.Blob.GetSize()))
@@ -228,16 +263,23 @@ func (w *shardWorker) convergeRecords(ctx context.Context, readRecords func(cont
 				result.deferredCount++
 				next = step{}
 			}
-			if next.isEmpty() {
+			if next.isEmpty() || pass.keepsSurplus && next.addSite == "" {
 				countIfSingle(t, record)
 				continue
 			}
 			result.misplacedCount++
+			if pass.waitForMove != nil {
+				if err := pass.waitForMove(ctx); err != nil {
+					return err
+				}
+			}
 			err := pool.startTransfer(ctx, record.Blob.Size, func(ctx context.Context) error {
 				defer countIfSingle(t, record)
-				err := w.convergeBlob(ctx, t, copiesPerSite, record)
+				err := w.convergeBlob(ctx, t, copiesPerSite, record, pass.keepsSurplus)
 				if errors.Is(err, errNoSpaceForExtraCopy) {
 					refusedCount.Add(1)
+				} else if err == nil && pass.recordMove != nil {
+					pass.recordMove(next)
 				}
 				return err
 			})

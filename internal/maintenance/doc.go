@@ -11,7 +11,8 @@
 //   - A record loses a copy only in the entry that links a newly verified one, or on the condition
 //     that the others, which were just verified, are still linked.
 //   - Every action is idempotent or conditional. Leadership and liveness only avoid duplicate work.
-//   - No other state is stored, but for the position of the scrub. A restart or a new leader derives the remaining work from the shards and the map.
+//   - No other state is stored, but for the positions of the scrub and of a joining site's checks.
+//     A restart or a new leader derives the remaining work from the shards and the map.
 //
 // The decisions are pure functions, in plan.go, topology.go and planRebalance.
 package maintenance

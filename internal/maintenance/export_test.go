@@ -42,7 +42,7 @@ var CountRequiredCopies = countRequiredCopies
 
 // StartShardWorkers runs the work of the shards' leaders on any node.
 func StartShardWorkers(objects *object.Service, getLeaderTerm func(shardID uint32) uint64) *Service {
-	s := &Service{config: Config{UploadLifetime: DefaultUploadLifetime, GetTime: time.Now}, objects: objects, logger: slog.Default()}
+	s := &Service{config: Config{FS: vfs.NewMem(), UploadLifetime: DefaultUploadLifetime, GetTime: time.Now}, objects: objects, logger: slog.Default()}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.startShardWorkers(getLeaderTerm)
 	return s

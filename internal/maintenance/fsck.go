@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -120,10 +121,9 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 	t := readTopology(c.Objects.Member, clusterMap)
 	for _, record := range page {
 		var problems []*api.FsckProblem
-		copies, siteCounts, intactCount := record.Blob.GetCopies(), map[string]int{}, 0
+		copies, intactCount := record.Blob.GetCopies(), 0
 		for _, stored := range copies {
 			node := clusterMap.GetNode(rpc.NodeID(stored.Node))
-			siteCounts[node.GetSite()]++
 			kind := kinds[stored]
 			if kind == "" {
 				intactCount++
@@ -149,7 +149,7 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 			}
 		}
 		for _, site := range clusterMap.GetDataSites() {
-			if !record.Blob.IsInline() && siteCounts[site] < countRequiredCopies(clusterMap, record) {
+			if isUnderreplicated(clusterMap, record, site) {
 				problems = append(problems, &api.FsckProblem{Kind: api.ProblemUnderreplicated, Site: site})
 			}
 		}
@@ -158,6 +158,17 @@ func (c *Checker) checkPage(ctx context.Context, page []*metadatapb.BlobRecord) 
 		}
 	}
 	return nil
+}
+
+// isUnderreplicated reports whether record names too few copies in site, in whatever state their nodes are.
+func isUnderreplicated(clusterMap *cluster.Map, record *metadatapb.BlobRecord, site string) bool {
+	count := 0
+	for _, stored := range record.Blob.GetCopies() {
+		if clusterMap.GetNode(rpc.NodeID(stored.Node)).GetSite() == site {
+			count++
+		}
+	}
+	return !record.Blob.IsInline() && count < countRequiredCopies(clusterMap, record)
 }
 
 // formatOwner returns api.FsckProblem.Owner.

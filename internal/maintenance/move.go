@@ -31,13 +31,14 @@ func countRequiredCopies(clusterMap *cluster.Map, record *metadatapb.BlobRecord)
 
 // convergeBlob executes steps until the blob has its placement. A blob that changes meanwhile is left to the next scan.
 // A site that cannot take a copy does not keep the other from getting its own.
-func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord) error {
+// With keepsSurplus, it ends before the first step that adds no copy.
+func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, keepsSurplus bool) error {
 	stored := record.Blob
 	var failedSites []string
 	var failure error
 	for {
 		next := planStep(t, copiesPerSite, stored.Copies, failedSites...)
-		if next.isEmpty() {
+		if next.isEmpty() || keepsSurplus && next.addSite == "" {
 			return failure
 		}
 		var added *blobpb.Copy

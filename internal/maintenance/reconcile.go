@@ -38,6 +38,7 @@ const (
 )
 
 func (w *storageWorker) requestReconciliation() {
+	w.reconciliationRequestCount.Add(1)
 	w.needsReconciliation.Store(true)
 	wait.Notify(w.wakeReconciliation)
 }
@@ -47,6 +48,7 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 		return nil
 	}
 	isRoutine := !w.needsReconciliation.Swap(false) && w.hasReconciled.Load()
+	requestCount := w.reconciliationRequestCount.Load()
 	shardCount, generationSum := w.objects.Metadata.GetShardCount(), w.marks.sumShardGenerations()
 	pool, rows := w.newRestorationPool(), &pacer{}
 	var err error
@@ -65,6 +67,7 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 	}
 	w.hasReconciled.Store(true)
 	w.reconciledGenerationSum.Store(generationSum)
+	w.reconciledRequestCount.Store(requestCount)
 	w.reconciliation.postpone(minReconciliationInterval, w.getScrubInterval())
 	if w.needsReconciliation.Load() && generationSum == w.marks.sumShardGenerations() {
 		wait.Pause(ctx, minReconciliationInterval) // A queue has overflowed, and would again.

@@ -144,6 +144,12 @@ func (q *repairQueue) hasFailed(id *blobpb.WriteID) bool {
 	return r == nil || r.retry.interval > 0
 }
 
+func (q *repairQueue) hasCopy(id *blobpb.WriteID) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.repairs[makeCopyKey(id)] != nil
+}
+
 func (q *repairQueue) countCopies() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

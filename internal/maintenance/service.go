@@ -63,7 +63,8 @@ type Config struct {
 	ConfirmsWrites bool
 	// NodesPerMachine is the number of storage nodes that share this machine's cores. Zero means 1.
 	NodesPerMachine int
-	// Disabled stops all background work but the marks, for tests that inspect damage. Collect and Checker still work.
+	// Disabled stops all background work but the marks and the checks of a joining site, for tests that inspect damage.
+	// Collect and Checker still work.
 	Disabled bool
 	// GetTime is the wall clock of expiry, which tests replace.
 	GetTime func() time.Time
@@ -135,9 +136,13 @@ func (s *Service) runPeriodically(task string, getInterval func() time.Duration,
 
 // runOnDemand is runPeriodically, with a pause that ends pollInterval after a send to wake.
 func (s *Service) runOnDemand(task string, wake <-chan struct{}, getInterval func() time.Duration, pass func(context.Context) error) {
-	if s.config.Disabled {
-		return
+	if !s.config.Disabled {
+		s.startTask(task, wake, getInterval, pass)
 	}
+}
+
+// startTask is runOnDemand that ignores Config.Disabled.
+func (s *Service) startTask(task string, wake <-chan struct{}, getInterval func() time.Duration, pass func(context.Context) error) {
 	s.goroutines.Go(func() {
 		if s.objects.Member.WaitRegistered(s.ctx) != nil {
 			return

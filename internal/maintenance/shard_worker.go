@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -28,11 +29,18 @@ type shardWorker struct {
 	getLeaderTerm func(shardID uint32) uint64
 	shardID       uint32
 	budget        *repairBudget
+	siteScans     *siteScanTable
 	// transfers limits the bandwidth of all scans together.
 	transfers pacer
 	topology  atomic.Pointer[topology]
 	// singleCopies is the audit's, while this node leads the shard.
 	singleCopies atomic.Pointer[clusterpb.SingleCopies]
+	// catchUp is the audit's last pass that only adds copies, and siteScanBlocker is SiteScan.Blocker.
+	catchUp         atomic.Pointer[catchUpPass]
+	siteScanBlocker atomic.Pointer[string]
+
+	// fencedScan belongs to scanJoiningSite, which has fenced the shard under its return and generation.
+	fencedScan *maintenancepb.SiteScan
 
 	// Only observeCluster uses these.
 	detector    lossDetector
@@ -44,10 +52,10 @@ type shardWorker struct {
 
 func (s *Service) startShardWorkers(getLeaderTerm func(shardID uint32) uint64) {
 	var workers []*shardWorker
-	budget := &repairBudget{member: s.objects.Member}
+	budget, siteScans := &repairBudget{member: s.objects.Member}, s.openSiteScanTable()
 	for shardID := range s.objects.Metadata.GetShardCount() {
 		w := &shardWorker{
-			Service: s, getLeaderTerm: getLeaderTerm, shardID: shardID, budget: budget,
+			Service: s, getLeaderTerm: getLeaderTerm, shardID: shardID, budget: budget, siteScans: siteScans,
 			audit: &scan{}, evacuations: map[rpc.NodeID]*scan{},
 		}
 		s.runPeriodically("placement", fixInterval(observationInterval), w.observeCluster)
@@ -64,6 +72,7 @@ func (s *Service) startShardWorkers(getLeaderTerm func(shardID uint32) uint64) {
 		workers = append(workers, w)
 	}
 	s.shareRepairBudget(budget, workers)
+	s.startSiteScans(siteScans, workers)
 	s.objects.Member.AddStatusSource(func(status *clusterpb.NodeStatus) { status.SingleCopies = sumSingleCopies(workers) })
 }
 

@@ -40,6 +40,9 @@ type storageWorker struct {
 	hasReconciled       atomic.Bool
 	// reconciledGenerationSum is markKeeper.sumShardGenerations before the last complete reconciliation.
 	reconciledGenerationSum atomic.Uint64
+	// reconciledRequestCount is reconciliationRequestCount before that reconciliation. While they differ, the repair
+	// queue may lack damaged copies.
+	reconciliationRequestCount, reconciledRequestCount atomic.Uint64
 	// undecided receives the copies that the next sweep must classify again.
 	undecided copyList
 
@@ -56,19 +59,8 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	w.marks = s.startMarkKeeper(store, w.requestReconciliation)
 	member, reachability := s.objects.Member, s.startReachabilityCheck()
 	member.AddStatusSource(func(status *clusterpb.NodeStatus) {
-		// This precedes the count of repairs, which then includes those that the reconciliation has found.
-		if status.ReconciledGenerationSum = w.reconciledGenerationSum.Load(); s.config.Disabled {
-			status.ReconciledGenerationSum = math.MaxUint64
-		}
-		// No request fails for a lost copy that only a backup lists, so nothing waits for its repair.
-		lostCount := w.repairs.lostBackupCount.Load()
-		status.StoredBytes, status.PendingRepairCount = store.GetStoredBytes(), uint64(max(int64(w.repairs.countCopies())-lostCount, 0))
-		status.HasLostBackupCopies = lostCount > 0 && format.GetActive() >= format.Version5
 		reachability.annotateStatus(status)
-		if duration, err := store.GetDiskFailure(); err != nil {
-			status.StoreProblem, status.StoreFailureMilliseconds = "storage disk failed ("+err.Error()+")", uint64(duration.Milliseconds())
-		}
-		status.Reconciling, status.SourcelessRepairCount = !w.hasReconciled.Load() && !s.config.Disabled, uint64(w.repairs.sourcelessCount.Load())
+		w.annotateStatus(status)
 	})
 	store.SetCorruptionHandler(w.queueRepair)
 	reportDamageMethod.HandleInline(member.GetTransport(), func(_ rpc.NodeID, id *blobpb.WriteID, reply func(*rpc.Empty, error)) {
@@ -95,6 +87,23 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 	})
 	s.runPeriodically("orphan sweep", s.scaleInterval(sweepInterval), w.sweepNewCopies)
 	s.runPeriodically("rebalancing", s.scaleInterval(rebalanceInterval), w.rebalanceCopies)
+	w.startSiteVerifier()
+}
+
+func (w *storageWorker) annotateStatus(status *clusterpb.NodeStatus) {
+	// These precede the count of repairs, which then includes those that the reconciliation has found.
+	status.Reconciling = !w.hasReconciled.Load() && !w.config.Disabled
+	if status.ReconciledGenerationSum = w.reconciledGenerationSum.Load(); w.config.Disabled {
+		status.ReconciledGenerationSum = math.MaxUint64
+	}
+	// No request fails for a lost copy that only a backup lists, so nothing waits for its repair.
+	lostCount := w.repairs.lostBackupCount.Load()
+	status.StoredBytes, status.PendingRepairCount = w.store.GetStoredBytes(), uint64(max(int64(w.repairs.countCopies())-lostCount, 0))
+	status.HasLostBackupCopies = lostCount > 0 && format.GetActive() >= format.Version5
+	if duration, err := w.store.GetDiskFailure(); err != nil {
+		status.StoreProblem, status.StoreFailureMilliseconds = "storage disk failed ("+err.Error()+")", uint64(duration.Milliseconds())
+	}
+	status.SourcelessRepairCount = uint64(w.repairs.sourcelessCount.Load())
 }
 
 // visitCopies visits the stored copies of a shard in order, until visit fails.

@@ -118,21 +118,17 @@ func (p *pacer) isIdle() bool {
 
 // transferPool runs transfers concurrently, within a rate and a bound on the bytes in flight. One goroutine owns it.
 type transferPool struct {
-	pacer   *pacer
-	getRate func() float64
-	// getMinCost returns the least charge for a transfer.
-	getMinCost func() int64
-	weights    *semaphore.Weighted
-	transfers  sync.WaitGroup
+	pacer     *pacer
+	getRate   func() float64
+	weights   *semaphore.Weighted
+	transfers sync.WaitGroup
 
 	mutex      sync.Mutex
 	firstError error
 }
 
 func newTransferPool(shared *pacer, getRate func() float64) *transferPool {
-	return &transferPool{
-		pacer: shared, getRate: getRate, getMinCost: func() int64 { return minCopyCost }, weights: semaphore.NewWeighted(poolWeight),
-	}
+	return &transferPool{pacer: shared, getRate: getRate, weights: semaphore.NewWeighted(poolWeight)}
 }
 
 // hasMovedNoBytes reports whether a transfer has failed for want of a source or a target.
@@ -143,8 +139,7 @@ func hasMovedNoBytes(err error) bool {
 
 // startTransfer waits for capacity and runs transfer in the background. It fails only if ctx ends.
 func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer func(context.Context) error) error {
-	weight, minCost := min(max(size, minTransferWeight), maxTransferWeight), p.getMinCost()
-	cost := max(size, minCost)
+	weight, cost := min(max(size, minTransferWeight), maxTransferWeight), max(size, minCopyCost)
 	if err := p.pacer.waitAtVariableRate(ctx, cost, p.getRate); err != nil {
 		return err
 	}
@@ -155,7 +150,7 @@ func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer f
 		defer p.weights.Release(weight)
 		err := transfer(ctx)
 		if hasMovedNoBytes(err) {
-			p.pacer.refundCost(cost, minCost)
+			p.pacer.refundCost(cost, minCopyCost)
 		}
 		p.mutex.Lock()
 		defer p.mutex.Unlock()

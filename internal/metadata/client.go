@@ -66,6 +66,7 @@ type shardClient struct {
 	mutations batcher[[]byte, *metadatapb.Reply]
 	// jobMutations and majorityJobMutations carry the deliveries shared and sharedMajority.
 	jobMutations, majorityJobMutations batcher[[]byte, *metadatapb.Reply]
+	copyChanges                        batcher[[]byte, *metadatapb.Reply]
 	lookups                            batcher[*metadatapb.NamedKey, *metadatapb.Answer]
 	resolutions                        resolutionQueue
 	clock                              atomic.Pointer[clockEstimate]
@@ -89,6 +90,7 @@ func NewClient(member *cluster.Member, logger *slog.Logger) *Client {
 		c.setUpBatcher(&state.mutations, shardID, consensus.AllSites, maxBatchesInFlight)
 		c.setUpBatcher(&state.jobMutations, shardID, consensus.AllSites, maxJobBatchesInFlight)
 		c.setUpBatcher(&state.majorityJobMutations, shardID, consensus.Majority, maxJobBatchesInFlight)
+		c.setUpCopyBatcher(&state.copyChanges, shardID)
 		state.lookups.ctx, state.mutations.pacer = c.ctx, &c.pacer
 		state.lookups.prepare = func(ctx context.Context, keys []*metadatapb.NamedKey, recordFailure func(error), done func(*metadatapb.Answer, error)) (send func()) {
 			query := &metadatapb.Query{Shard: shardID, Operation: &metadatapb.Query_GetObjects{GetObjects: &metadatapb.KeyList{Keys: keys}}}
@@ -205,6 +207,8 @@ const (
 	// shared and sharedMajority are like those two, but share commands with other jobs. They take no credit.
 	shared
 	sharedMajority
+	// deferrable is for changes of copies. They share commands that wait for credit, and are durable in both sites.
+	deferrable
 )
 
 // sendMutation sends mutation under ticket and waits out any hold. The outcome is nil for
@@ -225,6 +229,8 @@ func (c *Client) sendMutation(ctx context.Context, ticket *Ticket, mutation *met
 			reply, position, err = c.shards[id.Shard].jobMutations.submitItem(ctx, encoded, len(encoded))
 		case sharedMajority:
 			reply, position, err = c.shards[id.Shard].majorityJobMutations.submitItem(ctx, encoded, len(encoded))
+		case deferrable:
+			reply, position, err = c.shards[id.Shard].copyChanges.submitItem(ctx, encoded, len(encoded))
 		case direct:
 			reply, err = c.sendCommand(ctx, id.Shard, [][]byte{encoded}, consensus.AllSites)
 		case directMajority:

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -18,6 +20,13 @@ import (
 
 // maxAcknowledgedCopyCount bounds the time for which one acknowledgement delays the writes behind it.
 const maxAcknowledgedCopyCount = 1024
+
+const (
+	// Behind maxCopyBatchesInFlight commands, the changes of copies wait and then share a log entry.
+	maxCopyBatchesInFlight = 2
+	// copyChangeCost is the credit of one change, with the leader's call for its transfer. See journal/site-return.md.
+	copyChangeCost = 4
+)
 
 func newTableQuery(table metadatapb.Table) *metadatapb.Query {
 	return &metadatapb.Query{Operation: &metadatapb.Query_ScanTable{ScanTable: table}}
@@ -88,7 +97,40 @@ func (c *Client) GetCopyRecord(ctx context.Context, stored *blobpb.Copy) (*metad
 // ScanRecords streams every blob that a shard references: versions, parts and retained versions.
 // A version that is superseded during the scan can appear twice.
 func (c *Client) ScanRecords(ctx context.Context, shardID uint32, visit func(page []*metadatapb.BlobRecord) error) error {
-	return scanShard(ctx, c, shardID, newTableQuery(metadatapb.Table_TABLE_BLOBS), (*metadatapb.Answer).GetBlobs, visit)
+	return c.ScanRecordsFrom(ctx, shardID, nil, visit)
+}
+
+// ScanRecordsFrom is ScanRecords from a cursor of ListRecords.
+func (c *Client) ScanRecordsFrom(ctx context.Context, shardID uint32, cursor []byte, visit pageVisitor) error {
+	query := newTableQuery(metadatapb.Table_TABLE_BLOBS)
+	query.Cursor = cursor
+	return scanShard(ctx, c, shardID, query, (*metadatapb.Answer).GetBlobs, visit)
+}
+
+type pageVisitor = func(page []*metadatapb.BlobRecord) error
+
+// ListRecords returns the page of ScanRecords at cursor, and the next cursor, which is empty at the end. A cursor
+// holds on every replica and at any later time. It contains an object's key.
+func (c *Client) ListRecords(ctx context.Context, shardID uint32, cursor []byte) (
+	page []*metadatapb.BlobRecord, nextCursor []byte, err error,
+) {
+	query := newTableQuery(metadatapb.Table_TABLE_BLOBS)
+	query.Shard, query.Cursor = shardID, cursor
+	answer, err := c.runQuery(ctx, scanMethod, query)
+	return answer.GetBlobs(), answer.GetCursor(), err
+}
+
+// setUpCopyBatcher makes the changes of copies yield to users' requests. Each caller bounds its changes in flight,
+// so a wait for credit also slows its transfers.
+func (c *Client) setUpCopyBatcher(b *batcher[[]byte, *metadatapb.Reply], shardID uint32) {
+	c.setUpBatcher(b, shardID, consensus.AllSites, maxCopyBatchesInFlight)
+	prepare := b.prepare
+	b.prepare = func(
+		ctx context.Context, mutations [][]byte, recordFailure func(error), done func(*metadatapb.Reply, error),
+	) (send func()) {
+		work := credit.Work{Class: credit.Maintenance, Cost: uint32(len(mutations) * copyChangeCost)}
+		return prepare(credit.WithWork(ctx, work), mutations, recordFailure, done)
+	}
 }
 
 // ReplaceCopy links the copy named ticket.ID on node, and queues the deletion of replaced. blob is as the caller
@@ -99,7 +141,7 @@ func (c *Client) ReplaceCopy(ctx context.Context, ticket *Ticket, blob *blobpb.B
 		return rpc.Errorf(rpc.Invalid, "ticket belongs to shard %d, but the blob to shard %d", ticket.ID.Shard, shardID)
 	}
 	change := &metadatapb.Mutation_ChangeCopy{ChangeCopy: &metadatapb.ChangeCopy{Blob: blob, Remove: replaced, AddNode: uint32(node)}}
-	_, err := c.applyMutation(ctx, ticket, &metadatapb.Mutation{Operation: change}, batched)
+	_, err := c.applyMutation(ctx, ticket, &metadatapb.Mutation{Operation: change}, deferrable)
 	return err
 }
 
@@ -110,7 +152,7 @@ func (c *Client) RemoveCopy(ctx context.Context, placementEpoch uint64, blob *bl
 	ticket := c.OpenTicket(blob.Id.Shard)
 	defer ticket.Close()
 	change := &metadatapb.Mutation_ChangeCopy{ChangeCopy: &metadatapb.ChangeCopy{Blob: blob, Remove: removed}}
-	_, err := c.sendMutation(ctx, ticket, &metadatapb.Mutation{PlacementEpoch: placementEpoch, Operation: change}, batched)
+	_, err := c.sendMutation(ctx, ticket, &metadatapb.Mutation{PlacementEpoch: placementEpoch, Operation: change}, deferrable)
 	return err
 }
 

@@ -117,8 +117,10 @@ type Settings struct {
 	ActiveVersion uint32 `protobuf:"varint,32,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	// Since format version 5: the pending salvage has begun.
 	IsSalvageStarted bool `protobuf:"varint,916,opt,name=is_salvage_started,json=isSalvageStarted,proto3" json:"is_salvage_started,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Since format version 5: the map version from which the checks of joining_site count.
+	SiteJoinVersion uint64 `protobuf:"varint,840,opt,name=site_join_version,json=siteJoinVersion,proto3" json:"site_join_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -268,6 +270,13 @@ func (x *Settings) GetIsSalvageStarted() bool {
 		return x.IsSalvageStarted
 	}
 	return false
+}
+
+func (x *Settings) GetSiteJoinVersion() uint64 {
+	if x != nil {
+		return x.SiteJoinVersion
+	}
+	return 0
 }
 
 type Group struct {
@@ -2425,7 +2434,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\x8b\x06\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xb8\x06\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2447,7 +2456,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x12is_salvage_pending\x18\x1e \x01(\bR\x10isSalvagePending\x123\n" +
 	"\x16is_initial_key_revoked\x18\x1f \x01(\bR\x13isInitialKeyRevoked\x12%\n" +
 	"\x0eactive_version\x18  \x01(\rR\ractiveVersion\x12-\n" +
-	"\x12is_salvage_started\x18\x94\a \x01(\bR\x10isSalvageStarted\"Z\n" +
+	"\x12is_salvage_started\x18\x94\a \x01(\bR\x10isSalvageStarted\x12+\n" +
+	"\x11site_join_version\x18\xc8\x06 \x01(\x04R\x0fsiteJoinVersion\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +

@@ -61,6 +61,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.SiteJoinVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SiteJoinVersion))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ActiveVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
 		i--
@@ -2522,6 +2529,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.ActiveVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
 	}
+	if m.SiteJoinVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteJoinVersion))
+	}
 	if m.IsSalvageStarted {
 		n += 3
 	}
@@ -3954,6 +3964,25 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 840:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SiteJoinVersion", wireType)
+			}
+			m.SiteJoinVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SiteJoinVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

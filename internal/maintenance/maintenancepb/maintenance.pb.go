@@ -452,6 +452,347 @@ func (x *ShardList) GetIdleShards() []uint32 {
 	return nil
 }
 
+// SiteScan says that every record of a shard before cursor has its copies in the joining site. See site_scan.go.
+type SiteScan struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	// It holds only under this Map.GetSiteJoinVersion, and this recovery generation of the shard.
+	JoinVersion uint64 `protobuf:"varint,2,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
+	Generation  uint64 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
+	Cursor      []byte `protobuf:"bytes,4,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	IsComplete  bool   `protobuf:"varint,5,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The records before cursor.
+	RecordCount int64 `protobuf:"varint,6,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// Only the shard's leader reports these: why the scan waits, and the copies that the site has yet to receive.
+	Blocker       string `protobuf:"bytes,7,opt,name=blocker,proto3" json:"blocker,omitempty"`
+	MissingCount  int64  `protobuf:"varint,8,opt,name=missing_count,json=missingCount,proto3" json:"missing_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteScan) Reset() {
+	*x = SiteScan{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteScan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteScan) ProtoMessage() {}
+
+func (x *SiteScan) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteScan.ProtoReflect.Descriptor instead.
+func (*SiteScan) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SiteScan) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *SiteScan) GetJoinVersion() uint64 {
+	if x != nil {
+		return x.JoinVersion
+	}
+	return 0
+}
+
+func (x *SiteScan) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *SiteScan) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *SiteScan) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *SiteScan) GetRecordCount() int64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *SiteScan) GetBlocker() string {
+	if x != nil {
+		return x.Blocker
+	}
+	return ""
+}
+
+func (x *SiteScan) GetMissingCount() int64 {
+	if x != nil {
+		return x.MissingCount
+	}
+	return 0
+}
+
+type SiteScanList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Scans         []*SiteScan            `protobuf:"bytes,1,rep,name=scans,proto3" json:"scans,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteScanList) Reset() {
+	*x = SiteScanList{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteScanList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteScanList) ProtoMessage() {}
+
+func (x *SiteScanList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteScanList.ProtoReflect.Descriptor instead.
+func (*SiteScanList) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SiteScanList) GetScans() []*SiteScan {
+	if x != nil {
+		return x.Scans
+	}
+	return nil
+}
+
+// VerificationState is what a storage node of the joining site saves. See site_verification.go.
+type VerificationState struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	JoinVersion uint64                 `protobuf:"varint,1,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
+	// The last copy that has been read.
+	Cursor     *blobpb.WriteID `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	HasReadAll bool            `protobuf:"varint,3,opt,name=has_read_all,json=hasReadAll,proto3" json:"has_read_all,omitempty"`
+	ReadBytes  int64           `protobuf:"varint,4,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	// The copies up to cursor that were damaged, and that are not known to be repaired or unreferenced.
+	Damaged       []*blobpb.WriteID `protobuf:"bytes,5,rep,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationState) Reset() {
+	*x = VerificationState{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationState) ProtoMessage() {}
+
+func (x *VerificationState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationState.ProtoReflect.Descriptor instead.
+func (*VerificationState) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *VerificationState) GetJoinVersion() uint64 {
+	if x != nil {
+		return x.JoinVersion
+	}
+	return 0
+}
+
+func (x *VerificationState) GetCursor() *blobpb.WriteID {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *VerificationState) GetHasReadAll() bool {
+	if x != nil {
+		return x.HasReadAll
+	}
+	return false
+}
+
+func (x *VerificationState) GetReadBytes() int64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
+func (x *VerificationState) GetDamaged() []*blobpb.WriteID {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
+}
+
+type VerificationRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	JoinVersion uint64                 `protobuf:"varint,1,opt,name=join_version,json=joinVersion,proto3" json:"join_version,omitempty"`
+	// The sum of the shards' recovery generations.
+	GenerationSum uint64 `protobuf:"varint,2,opt,name=generation_sum,json=generationSum,proto3" json:"generation_sum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationRequest) Reset() {
+	*x = VerificationRequest{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationRequest) ProtoMessage() {}
+
+func (x *VerificationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationRequest.ProtoReflect.Descriptor instead.
+func (*VerificationRequest) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *VerificationRequest) GetJoinVersion() uint64 {
+	if x != nil {
+		return x.JoinVersion
+	}
+	return 0
+}
+
+func (x *VerificationRequest) GetGenerationSum() uint64 {
+	if x != nil {
+		return x.GenerationSum
+	}
+	return 0
+}
+
+type VerificationStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node has read its copies, has compared them with the shards since its start, and has none to repair.
+	IsComplete    bool  `protobuf:"varint,1,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	ReadBytes     int64 `protobuf:"varint,2,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
+	TotalBytes    int64 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationStatus) Reset() {
+	*x = VerificationStatus{}
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationStatus) ProtoMessage() {}
+
+func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationStatus.ProtoReflect.Descriptor instead.
+func (*VerificationStatus) Descriptor() ([]byte, []int) {
+	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *VerificationStatus) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+func (x *VerificationStatus) GetReadBytes() int64 {
+	if x != nil {
+		return x.ReadBytes
+	}
+	return 0
+}
+
+func (x *VerificationStatus) GetTotalBytes() int64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
 var File_internal_maintenance_maintenancepb_maintenance_proto protoreflect.FileDescriptor
 
 const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
@@ -484,7 +825,39 @@ const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
 	"\x06labels\x18\x04 \x03(\v2\x12.mobula.blob.LabelR\x06labels\",\n" +
 	"\tShardList\x12\x1f\n" +
 	"\vidle_shards\x18\x01 \x03(\rR\n" +
-	"idleShardsBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
+	"idleShards\"\xfe\x01\n" +
+	"\bSiteScan\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\fjoin_version\x18\x02 \x01(\x04R\vjoinVersion\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\n" +
+	"generation\x12\x16\n" +
+	"\x06cursor\x18\x04 \x01(\fR\x06cursor\x12\x1f\n" +
+	"\vis_complete\x18\x05 \x01(\bR\n" +
+	"isComplete\x12!\n" +
+	"\frecord_count\x18\x06 \x01(\x03R\vrecordCount\x12\x18\n" +
+	"\ablocker\x18\a \x01(\tR\ablocker\x12#\n" +
+	"\rmissing_count\x18\b \x01(\x03R\fmissingCount\"B\n" +
+	"\fSiteScanList\x122\n" +
+	"\x05scans\x18\x01 \x03(\v2\x1c.mobula.maintenance.SiteScanR\x05scans\"\xd5\x01\n" +
+	"\x11VerificationState\x12!\n" +
+	"\fjoin_version\x18\x01 \x01(\x04R\vjoinVersion\x12,\n" +
+	"\x06cursor\x18\x02 \x01(\v2\x14.mobula.blob.WriteIDR\x06cursor\x12 \n" +
+	"\fhas_read_all\x18\x03 \x01(\bR\n" +
+	"hasReadAll\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x04 \x01(\x03R\treadBytes\x12.\n" +
+	"\adamaged\x18\x05 \x03(\v2\x14.mobula.blob.WriteIDR\adamaged\"_\n" +
+	"\x13VerificationRequest\x12!\n" +
+	"\fjoin_version\x18\x01 \x01(\x04R\vjoinVersion\x12%\n" +
+	"\x0egeneration_sum\x18\x02 \x01(\x04R\rgenerationSum\"u\n" +
+	"\x12VerificationStatus\x12\x1f\n" +
+	"\vis_complete\x18\x01 \x01(\bR\n" +
+	"isComplete\x12\x1d\n" +
+	"\n" +
+	"read_bytes\x18\x02 \x01(\x03R\treadBytes\x12\x1f\n" +
+	"\vtotal_bytes\x18\x03 \x01(\x03R\n" +
+	"totalBytesBCZAgithub.com/mobula-store/mobula/internal/maintenance/maintenancepbb\x06proto3"
 
 var (
 	file_internal_maintenance_maintenancepb_maintenance_proto_rawDescOnce sync.Once
@@ -498,33 +871,41 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_rawDescGZIP() []b
 	return file_internal_maintenance_maintenancepb_maintenance_proto_rawDescData
 }
 
-var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_maintenance_maintenancepb_maintenance_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_maintenance_maintenancepb_maintenance_proto_goTypes = []any{
-	(*MarkState)(nil),        // 0: mobula.maintenance.MarkState
-	(*GarbageRequest)(nil),   // 1: mobula.maintenance.GarbageRequest
-	(*SweepRequest)(nil),     // 2: mobula.maintenance.SweepRequest
-	(*WriterList)(nil),       // 3: mobula.maintenance.WriterList
-	(*SweepResponse)(nil),    // 4: mobula.maintenance.SweepResponse
-	(*Clock)(nil),            // 5: mobula.maintenance.Clock
-	(*KeptPage)(nil),         // 6: mobula.maintenance.KeptPage
-	(*ShardList)(nil),        // 7: mobula.maintenance.ShardList
-	(*consensuspb.Mark)(nil), // 8: mobula.consensus.Mark
-	(*blobpb.WriteID)(nil),   // 9: mobula.blob.WriteID
-	(*blobpb.Blob)(nil),      // 10: mobula.blob.Blob
-	(*blobpb.Label)(nil),     // 11: mobula.blob.Label
+	(*MarkState)(nil),           // 0: mobula.maintenance.MarkState
+	(*GarbageRequest)(nil),      // 1: mobula.maintenance.GarbageRequest
+	(*SweepRequest)(nil),        // 2: mobula.maintenance.SweepRequest
+	(*WriterList)(nil),          // 3: mobula.maintenance.WriterList
+	(*SweepResponse)(nil),       // 4: mobula.maintenance.SweepResponse
+	(*Clock)(nil),               // 5: mobula.maintenance.Clock
+	(*KeptPage)(nil),            // 6: mobula.maintenance.KeptPage
+	(*ShardList)(nil),           // 7: mobula.maintenance.ShardList
+	(*SiteScan)(nil),            // 8: mobula.maintenance.SiteScan
+	(*SiteScanList)(nil),        // 9: mobula.maintenance.SiteScanList
+	(*VerificationState)(nil),   // 10: mobula.maintenance.VerificationState
+	(*VerificationRequest)(nil), // 11: mobula.maintenance.VerificationRequest
+	(*VerificationStatus)(nil),  // 12: mobula.maintenance.VerificationStatus
+	(*consensuspb.Mark)(nil),    // 13: mobula.consensus.Mark
+	(*blobpb.WriteID)(nil),      // 14: mobula.blob.WriteID
+	(*blobpb.Blob)(nil),         // 15: mobula.blob.Blob
+	(*blobpb.Label)(nil),        // 16: mobula.blob.Label
 }
 var file_internal_maintenance_maintenancepb_maintenance_proto_depIdxs = []int32{
-	8,  // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
-	9,  // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
-	9,  // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
-	10, // 3: mobula.maintenance.KeptPage.blobs:type_name -> mobula.blob.Blob
-	9,  // 4: mobula.maintenance.KeptPage.next:type_name -> mobula.blob.WriteID
-	11, // 5: mobula.maintenance.KeptPage.labels:type_name -> mobula.blob.Label
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 0: mobula.maintenance.MarkState.marks:type_name -> mobula.consensus.Mark
+	14, // 1: mobula.maintenance.MarkState.kept:type_name -> mobula.blob.WriteID
+	14, // 2: mobula.maintenance.GarbageRequest.ids:type_name -> mobula.blob.WriteID
+	15, // 3: mobula.maintenance.KeptPage.blobs:type_name -> mobula.blob.Blob
+	14, // 4: mobula.maintenance.KeptPage.next:type_name -> mobula.blob.WriteID
+	16, // 5: mobula.maintenance.KeptPage.labels:type_name -> mobula.blob.Label
+	8,  // 6: mobula.maintenance.SiteScanList.scans:type_name -> mobula.maintenance.SiteScan
+	14, // 7: mobula.maintenance.VerificationState.cursor:type_name -> mobula.blob.WriteID
+	14, // 8: mobula.maintenance.VerificationState.damaged:type_name -> mobula.blob.WriteID
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_maintenance_maintenancepb_maintenance_proto_init() }
@@ -538,7 +919,7 @@ func file_internal_maintenance_maintenancepb_maintenance_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc), len(file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

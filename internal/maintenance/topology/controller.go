@@ -40,11 +40,9 @@ type Controller struct {
 	health     map[rpc.NodeID]healthPeriod
 	// generationSum is view.sumShardGenerations in the last view of reconcileReplicas in which every group had a leader.
 	generationSum atomic.Uint64
-	// These belong to reconcilePlacement. The count is of the scans under fencedEpoch and fencedGenerationSum.
+	// These belong to reconcilePlacement. centralScan is that under fencedEpoch and fencedGenerationSum.
 	fencedEpoch, fencedGenerationSum uint64
-	restoredShardCount               uint32
-	// verifiedShardCount counts the shards whose copies the joining site has read since it became a data site.
-	verifiedShardCount uint32
+	centralScan                      maintenance.CentralSiteScan
 
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -166,9 +164,6 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	clusterMap := c.member.GetMap()
 	site := clusterMap.GetJoiningSite()
 	isSiteJoining := slices.Contains(clusterMap.GetDataSites(), site)
-	if !isSiteJoining {
-		c.verifiedShardCount = 0
-	}
 	if !c.isLeader() {
 		return nil
 	}
@@ -176,24 +171,25 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 		if err := FenceShards(ctx, c.objects.Metadata, clusterMap); err != nil {
 			return err
 		}
-		c.fencedEpoch, c.fencedGenerationSum, c.restoredShardCount = epoch, generationSum, 0
+		c.fencedEpoch, c.fencedGenerationSum, c.centralScan = epoch, generationSum, maintenance.CentralSiteScan{}
 	}
 	if !isSiteJoining {
+		c.centralScan = maintenance.CentralSiteScan{}
 		return nil
 	}
-	for ; c.restoredShardCount < clusterMap.GetShardCount(); c.restoredShardCount++ {
-		start := time.Now()
-		if restored, err := c.hasVerifiedCopies(ctx, c.restoredShardCount, site); !restored {
-			// Repeated scans take at most half of the time.
-			wait.Pause(ctx, time.Since(start))
+	if clusterMap.GetSiteJoinVersion() == 0 {
+		if isComplete, err := c.centralScan.Advance(ctx, c.objects, site); !isComplete {
 			return err
 		}
 	}
 	v := ReadView(ctx, c.member, c.member.GetMap(), nil)
+	if v.GetJoiningSite() != site || v.GetSiteJoinVersion() != clusterMap.GetSiteJoinVersion() {
+		return nil
+	}
 	if v.GetPlacementEpoch() != c.fencedEpoch || v.sumShardGenerations() != c.fencedGenerationSum || !v.hasConverged() {
 		return nil
 	}
-	if isRepairing, err := c.isRepairing(ctx, v, site); isRepairing || err != nil {
+	if hasCopies, err := c.hasSiteCopies(ctx, v); !hasCopies {
 		return err
 	}
 	// A leader with the older map would still confirm writes without the site.
@@ -206,28 +202,4 @@ func (c *Controller) reconcilePlacement(ctx context.Context) error {
 	change.JoiningSite, change.CompletesSiteReturn, change.GenerationSum = "", true, c.fencedGenerationSum
 	c.logger.Info("every blob has a copy in both sites again", "site", site)
 	return applyChange(ctx, c.member, change)
-}
-
-// hasVerifiedCopies is maintenance.HasCopiesInSite that also has the site read its copies once, as they may have
-// aged on stopped disks.
-func (c *Controller) hasVerifiedCopies(ctx context.Context, shardID uint32, site string) (bool, error) {
-	hasCopies, err := maintenance.HasCopiesInSite(ctx, c.objects, shardID, site)
-	if !hasCopies || shardID < c.verifiedShardCount {
-		return hasCopies, err
-	}
-	if err := maintenance.VerifyCopiesInSite(ctx, c.objects, shardID, site); err != nil {
-		return false, err
-	}
-	c.verifiedShardCount = shardID + 1
-	return maintenance.HasCopiesInSite(ctx, c.objects, shardID, site)
-}
-
-// isRepairing reports whether a storage node of site that a record names may have lost copies since their scan.
-func (c *Controller) isRepairing(ctx context.Context, v View, site string) (bool, error) {
-	generationSum := v.sumShardGenerations()
-	counts, err := countReferencedCopies(ctx, c.objects.Metadata, listStorageNodes(v.Map, func(node *clusterpb.Node) bool {
-		status := c.member.GetNodeStatus(rpc.NodeID(node.Id))
-		return node.Site == site && (!c.member.IsStoreLive(rpc.NodeID(node.Id)) || isReconciling(status, generationSum) || status.GetPendingRepairCount() > 0)
-	}), 1)
-	return len(counts) > 0, err
 }

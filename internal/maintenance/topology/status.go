@@ -58,6 +58,9 @@ func (a *Administrator) GetStatus(ctx context.Context) *api.ClusterStatus {
 				addNodeToSite(&summary, described)
 			}
 		}
+		if site == v.GetJoiningSite() && v.GetSiteJoinVersion() != 0 {
+			a.annotateSiteJoin(ctx, v, &summary)
+		}
 		status.Sites = append(status.Sites, summary)
 	}
 	// Format version 2 did not record the return of a site, so a restore cannot make that site join again.

@@ -1,0 +1,45 @@
+# The return of a site
+
+## Problem
+
+On 500 machines, `site add` after an absence of two minutes was still `joining` after 9.5 minutes ([N840](bugs/n840-site-verification-started-over.md), [N842](bugs/n842-repair-capped-and-invisible.md)).
+Copies arrived at the fixed cap of 5,000 a second. One controller then went through the shards in turn, three times each, and had every page's copies read before it asked for the next page.
+With 238 nodes a call carried about 17 copies, and the page waited for the slowest node. The position was in memory.
+
+## What must be proved
+
+| Fact | Who establishes it | What voids it |
+| --- | --- | --- |
+| Each record names its copies in the site, and their nodes hold them | The shard's leader, in key order, after [the fence](topology-fence.md) | Another return, or a restore of the shard |
+| Each stored byte has been read | The storage node, in order of ID | Another return |
+| The node has lost nothing since | Its reconciliation after each start, and its empty repair queue | Its restart |
+
+The controller only collects these, in this order, and keeps nothing. The third is not saved, which is why the other two can be: a node that returns with an old or empty disk
+may have a position that says "done", but it is not complete before it has compared its disk with the shards. The controller asks the nodes themselves, because a heartbeat can be that of the previous run.
+
+A saved position must not pass damage that the node then forgets. The repair queue and a small copy's corruption flag are in memory, so the checkpoint lists the damaged copies, and a start reads them again.
+It lies in `blobs/`, to share the fate of the bytes. Both checkpoints have a CRC, because a flipped bit could otherwise say "done".
+
+## Options
+
+Only the chosen ones were built; the others were rejected by reasoning.
+
+| Question | Option | Outcome |
+| --- | --- | --- |
+| What identifies a return | The placement epoch | No new field, but each drain would repeat hours of reading, and a drain is the remedy for a node that the site has lost |
+| | A map version of its own | Chosen |
+| Where a shard's position is | In the map | Every node would save it with each change, and a cursor holds a user's key, which storage nodes must not see |
+| | In the shard | A new command and row for something whose loss only costs time |
+| | In a file of each replica's host, sent without an acknowledgement | Chosen. A position is a fact about the records, so any copy of it is valid |
+| Who checks that copies are present | Each node, through the copy index | A lookup of 16 µs for each row on the metadata hosts, and it could begin only when all shards had their copies |
+| | The leader, with the records that it reads anyway | Chosen. Eight pages share one call to each node |
+| Transfers | One message for each pair of nodes | A shard has about 2,400 pairs at 476 nodes, so batches of 16 need 40,000 records in flight. At the target a storage node gets 126 copies a second, and a leader's host 3,750 calls: neither is the limit |
+
+A return that begins under format version 4 cannot count on the other nodes. The controller then runs the same step itself, with reads, and now keeps its position when a node fails.
+
+## Pacing
+
+- The cap of 5,000 had one good reason: a lost node's copies all come from its ten or so partners. It stays for each node that is emptied. Other moves are spread over all nodes, and their bandwidth, at 8 KiB or more for each, already grows with the nodes.
+- Changes of copies went into the users' batches and took no credit. They now have their own, two in flight for each shard, in the maintenance class.
+- An object that was written during the absence has two copies in the survivor. Removing one takes two verifying reads, a refresh of the map and a second log entry, and makes nothing safer. The first passes leave that out, and start at the scan's position, so a new leader does not read what is done.
+- A node that takes writes verifies with one read in flight, for half of the time; an idle one with eight.
