@@ -9,11 +9,16 @@ import (
 
 const (
 	// DefaultMinCPUPercent is the default share of a host's cores that deferrable work gets however busy they are.
-	DefaultMinCPUPercent = 25
+	DefaultMinCPUPercent = 10
 	// reconciliationShare is the part of the minimum share that reconciliations get in addition to it.
-	reconciliationShare = 0.2
-	// targetUtilization is the load up to which deferrable work fills a host. Beyond it, users' requests queue for a core.
-	targetUtilization = 0.75
+	reconciliationShare = 0.5
+	// targetUtilization is the load up to which lasting deferrable work fills a host. Beyond it, users' requests queue for a core.
+	targetUtilization = 0.5
+	// A host above saturatedUtilization reports saturatedSpareRate, which ends all bursts.
+	saturatedUtilization = 0.95
+	saturatedSpareRate   = math.MinInt32
+	// burstDuration is the time of all of a host's cores that jobs may save. It covers a million results. See journal/credit-bursts.md.
+	burstDuration = time.Second
 	// costsPerCoreSecond converts cores to a rate of cost.
 	costsPerCoreSecond = 50_000
 	// sampleWeight is that of the last sample in the average of the spare cores.
@@ -69,6 +74,9 @@ func (b *Budget) computeSpareRate() int32 {
 	if b.coreCount == 0 {
 		return math.MaxInt32
 	}
+	if targetUtilization-b.spareCores/b.coreCount > saturatedUtilization {
+		return saturatedSpareRate
+	}
 	return int32(b.spareCores * costsPerCoreSecond / float64(b.replicaCount))
 }
 
@@ -81,7 +89,8 @@ func (b *Budget) RecordPeerSpareRate(peerID uint32, spareRate int32) {
 
 // computeRate returns the cost per second for a gate that has recently admitted usageRate. The factors
 // bound it, as multiples of the minimum share. The ceiling applies from the first call of RecordCPU.
-func (b *Budget) computeRate(now time.Time, usageRate, floorFactor, ceilingFactor float64) float64 {
+// burstCost is the unused credit that the gate may keep for jobs.
+func (b *Budget) computeRate(now time.Time, usageRate, floorFactor, ceilingFactor float64) (rate, burstCost float64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	spareRate := b.computeSpareRate()
@@ -92,10 +101,14 @@ func (b *Budget) computeRate(now time.Time, usageRate, floorFactor, ceilingFacto
 			spareRate = min(spareRate, report.spareRate)
 		}
 	}
-	minRate := b.minShare * cmp.Or(b.coreCount, 1) * costsPerCoreSecond / float64(b.replicaCount)
-	rate := max(usageRate+float64(spareRate), floorFactor*minRate)
+	fullRate := cmp.Or(b.coreCount, 1) * costsPerCoreSecond / float64(b.replicaCount)
+	minRate := b.minShare * fullRate
+	rate = max(usageRate+float64(spareRate), floorFactor*minRate)
 	if b.coreCount == 0 {
-		return rate
+		return rate, 0
 	}
-	return min(rate, ceilingFactor*minRate)
+	if spareRate != saturatedSpareRate {
+		burstCost = fullRate * burstDuration.Seconds()
+	}
+	return min(rate, ceilingFactor*minRate), burstCost
 }

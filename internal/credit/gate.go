@@ -16,8 +16,8 @@ const (
 	MaxWait = 2 * time.Second
 	// usageWindow is the time constant of a gate's average usage. It equals the mean age of the spare rate that is added to that.
 	usageWindow = 250 * time.Millisecond
-	// maxBurstCost bounds the credit that an idle gate saves. It is about one batch, which makes up for a late timer.
-	maxBurstCost = 128
+	// maxIdleCost bounds the credit that a level without bursts saves. It is about one batch, which makes up for a late timer.
+	maxIdleCost = 128
 	// maxInFlightCost bounds the queue where a disk or a link is the limit. It allows 30,000 results a second for a shard at a latency of 50 ms.
 	maxInFlightCost = 1536
 )
@@ -31,6 +31,8 @@ type Gate struct {
 	floorFactor, ceilingFactor float64
 	// Work starts only while less than inFlightLimit of cost is in flight.
 	inFlightLimit float64
+	// With allowsBursts, the level of Job saves the credit that it leaves unused, so a burst is paid for before it runs.
+	allowsBursts bool
 
 	mutex sync.Mutex
 	// The rates are in cost per second. They and the balances are as of updateTime.
@@ -61,7 +63,7 @@ type waiter struct {
 // NewGate returns the gate of one of the budget's replicas.
 func (b *Budget) NewGate() *Gate {
 	return &Gate{
-		budget: b, floorFactor: 1, ceilingFactor: math.Inf(1), inFlightLimit: maxInFlightCost, updateTime: time.Now(),
+		budget: b, floorFactor: 1, ceilingFactor: math.Inf(1), inFlightLimit: maxInFlightCost, allowsBursts: true, updateTime: time.Now(),
 	}
 }
 
@@ -80,9 +82,14 @@ func (g *Gate) advanceTime() (now time.Time) {
 	now = time.Now()
 	elapsed := now.Sub(g.updateTime).Seconds()
 	g.usageRate *= math.Exp(-elapsed / usageWindow.Seconds())
-	g.rate, g.updateTime = g.budget.computeRate(now, g.usageRate, g.floorFactor, g.ceilingFactor), now
-	for index := range g.levels {
-		g.levels[index].balance = min(g.levels[index].balance+g.rate*elapsed, maxBurstCost)
+	rate, burstCost := g.budget.computeRate(now, g.usageRate, g.floorFactor, g.ceilingFactor)
+	g.rate, g.updateTime = rate, now
+	for class := range classCount {
+		maxBalance := float64(maxIdleCost)
+		if class == Job && g.allowsBursts {
+			maxBalance = max(maxBalance, burstCost)
+		}
+		g.levels[class].balance = min(g.levels[class].balance+rate*elapsed, maxBalance)
 	}
 	return now
 }
@@ -129,11 +136,20 @@ func (g *Gate) AddCost(class Class, cost int) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := g.advanceTime()
-	g.chargeCost(class, float64(cost))
+	g.chargeCost(g.selectLevel(class), float64(cost))
 	g.admitWaiters(now)
 }
 
+// selectLevel returns the level that pays for work of class. Inputs take part in a burst, and are then bounded in flight too.
+func (g *Gate) selectLevel(class Class) Class {
+	if class == Input && g.levels[Job].balance > maxIdleCost && g.inFlightCost < g.inFlightLimit {
+		return Job
+	}
+	return class
+}
+
 func (g *Gate) hasCredit(class Class) bool {
+	class = g.selectLevel(class)
 	return g.levels[class].balance >= 0 && (class == Input || g.inFlightCost < g.inFlightLimit)
 }
 
@@ -157,7 +173,7 @@ func (g *Gate) admitWaiters(now time.Time) {
 				w.outcome <- rpc.Errorf(rpc.Overloaded, "the shard has had no credit for a cost of %d within %v", w.work.Cost, MaxWait)
 				continue
 			}
-			g.chargeCost(class, w.work.getTotalCost())
+			g.chargeCost(g.selectLevel(class), w.work.getTotalCost())
 			l.admissionTime, g.inFlightCost = now, g.inFlightCost+w.work.getTotalCost()
 			w.outcome <- nil
 		}

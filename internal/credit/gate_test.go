@@ -173,7 +173,7 @@ func TestBusyPeerLeavesMinimumShareUntilItIsSilent(t *testing.T) {
 				host.budget.RecordPeerSpareRate(1, -hostRate/4)
 			}
 		})
-		host.runLoad(t, time.Second, 0.1, nil)
+		host.runLoad(t, time.Second, 0.1, map[Class]int{Job: 8})
 		_, rates := host.runLoad(t, 5*time.Second, 0.1, map[Class]int{Job: 8})
 		require.InEpsilon(t, minRate, rates[Job], 0.1)
 		cancel()
@@ -181,6 +181,51 @@ func TestBusyPeerLeavesMinimumShareUntilItIsSilent(t *testing.T) {
 		_, rates = host.runLoad(t, 5*time.Second, 0.1, map[Class]int{Job: 8})
 		require.Greater(t, rates[Job], 3*minRate/2)
 	})
+}
+
+// A peer is beyond targetUtilization throughout, so the lasting rate is the minimum share.
+func TestJobSpendsSavedCreditInABurst(t *testing.T) {
+	for name, test := range map[string]struct {
+		class         Class
+		peerSpareRate int32
+		isBurst       bool
+	}{
+		"results":        {Job, -hostRate / 10, true},
+		"inputs":         {Input, -hostRate / 10, true},
+		"maintenance":    {Maintenance, -hostRate / 10, false},
+		"saturated peer": {Job, saturatedSpareRate, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			host := newTestHost()
+			ctx, cancel := context.WithCancel(t.Context())
+			var peer sync.WaitGroup
+			defer peer.Wait()
+			defer cancel()
+			peer.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(sampleInterval) {
+					host.budget.RecordPeerSpareRate(1, test.peerSpareRate)
+				}
+			})
+			clients := map[Class]int{test.class: 8}
+			host.runLoad(t, 10*time.Second, 0.3, nil)
+			p99, rates := host.runLoad(t, time.Second, 0.3, clients)
+			require.Less(t, p99, 2*testRoundTrip, name)
+			require.Equal(t, test.isBurst, rates[test.class] > 3*minRate/2, name)
+			host.runLoad(t, 20*time.Second, 0.3, clients)
+			_, rates = host.runLoad(t, 5*time.Second, 0.3, clients)
+			require.InEpsilon(t, minRate, rates[test.class], 0.1, name)
+		})
+	}
+}
+
+func TestSaturatedHostSaysSo(t *testing.T) {
+	for utilization, expected := range map[float64]bool{0.9: false, 1: true} {
+		budget := NewBudget(0)
+		for range 10 {
+			budget.RecordCPU(testCoreCount, utilization)
+		}
+		require.Equal(t, expected, budget.GetSpareRate() == saturatedSpareRate)
+	}
 }
 
 func TestNoClassStarvesAndOverloadIsForgotten(t *testing.T) {
