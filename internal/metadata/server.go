@@ -210,7 +210,13 @@ func (s *Server) handlePropose(_ rpc.NodeID, request *metadatapb.ProposeRequest,
 	}
 	gate, work := local.gate, classifyProposal(request)
 	if work.Class == credit.User {
-		start(reply)
+		startTime := time.Now()
+		start(func(response *metadatapb.ProposeResponse, err error) {
+			if err == nil && !request.Majority {
+				gate.RecordUserLatency(time.Since(startTime))
+			}
+			reply(response, err)
+		})
 		return
 	}
 	go func() {
