@@ -41,7 +41,6 @@ type Gate struct {
 	updateTime      time.Time
 	inFlightCost    float64
 	timer           *time.Timer
-	window          latencyWindow
 }
 
 // level is one priority. Its work is charged to it and to all later levels, which therefore get what it leaves.

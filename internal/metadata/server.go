@@ -210,13 +210,7 @@ func (s *Server) handlePropose(_ rpc.NodeID, request *metadatapb.ProposeRequest,
 	}
 	gate, work := local.gate, classifyProposal(request)
 	if work.Class == credit.User {
-		startTime := time.Now()
-		start(func(response *metadatapb.ProposeResponse, err error) {
-			if err == nil && !request.Majority {
-				gate.RecordUserLatency(time.Since(startTime))
-			}
-			reply(response, err)
-		})
+		start(reply)
 		return
 	}
 	go func() {
