@@ -8,7 +8,7 @@
 
 **Fix.** Both names are sought as variables. Quotes that a cell needs anyway declare nothing, unless the header is quoted too. Headers are compared as sets without case, unless every name is one letter.
 
-**Open (N980).** A one-word title above a column that only a script reads cannot be told from a header.
+**Open (N980).** See [its file](n980-title-above-a-column-of-a-script.md).
 
 **Cost.** A row whose values are the header's names is refused.
 

@@ -1,4 +1,4 @@
-# N907: the index of a sheet's job or a reducer outlasts its data (open)
+# N907: the index of a sheet's job or a reducer outlasts its data
 
 **Found by** a model tester of the fixes to publication and reuse.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A provenance has the URL and version of one input. A row or a reducer may read many, and records none.
 
-**Not fixed.** That needs a new stored field. Comparing times would refuse an index whose data was copied beside it later.
+**Fix.** The index's provenance has the checksum of the data that the job had beside it; see [stale files](../stale-files.md).
 
-**Test.** `TestKnownBugIndexOfASheetJobOutlastsItsData`.
+**Test.** `TestIndexThatWasMadeWithoutItsDataIsChecked`.

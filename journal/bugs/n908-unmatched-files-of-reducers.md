@@ -1,4 +1,4 @@
-# N908: some earlier files of reducers are not named (open)
+# N908: some earlier files of reducers are not named
 
 **Found by** the model that fixed [N901](n901-other-reducers-mixed-two-runs.md) and [N902](n902-removed-jobs-group-file.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** Stages are matched by index, and a removed job's phases too. Its tombstone does not list its inputs.
 
-**Not fixed.** Naming every absent group of a removed job would advise to delete the files of samples that are only unselected.
+**Fix.** Reduce stages are matched by their commands, and a group's file names one of its inputs; see [stale files](../stale-files.md).
 
-**Test.** `TestKnownBugReducersFilesOutlastTheirRun`.
+**Tests.** `TestReuseNamesTheFilesOfAMovedReducer`, `TestReuseNamesExactlyTheStaleFiles`.

@@ -6,4 +6,7 @@
 
 **Cause.** A tombstone has no inputs, so equal INPUT arguments are taken for equal inputs. The removed job may also have had a list, or a later snapshot.
 
-**Not fixed.** Without the rule, a renamed input counts twice in a job that succeeds, which is worse. It has no test yet.
+**Fix.** The comparison of arguments is deleted. A group's file names one of its inputs, which is looked up; see [stale files](../stale-files.md).
+A file of version 4 names none, so after its job's removal it is still reported, now whatever the arguments: nothing can show that it is valid.
+
+**Test.** `TestReuseNamesExactlyTheStaleFiles`.
