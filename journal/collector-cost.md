@@ -22,5 +22,5 @@ The rule was switched every 15 s on the same eight hosts, beside 15,000 writes a
 | Before | 27, 17, 15 | 0.23, 0.43, 0.46 | 85, 159, 110 |
 | After | 6, 3, 3 | 0.07, 0.09, 0.11 | 95, 110, 75 |
 
-The jobs took the freed time, 15% more of them, so the latency gained less than the CPU. **The price** is memory: the heap of such a host can reach twice its live bytes instead of 1.07 times, which is within the documented three times the cache.
+The jobs took the freed time, 11% more of them, so the latency gained less than the CPU. **The price** is memory: the heap of such a host can reach twice its live bytes instead of 1.07 times, which is within the documented three times the cache.
 On a starved machine marking seems slower, and the same bound applies.

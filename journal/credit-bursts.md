@@ -26,7 +26,7 @@ The hypervisor took up to 60% of the scheduler's time and 85% of a metadata host
 
 The job's time is mostly noise: the slow ones had a starved scheduler, or [a storage node that stalled at the end](where-the-time-goes.md). But **no variant made the writes of one job worse.** Without any credit the hosts were 47 to 58% busy, against 33% before
 the job, and a user's command took 45 to 49 ms at its replica instead of 35 to 39. With credit it took 40 to 47, and a batch of results 110 ms instead of 55.
-A job's flushes and compactions, which are over half of its cost, come after its end.
+A job's flushes and compactions mostly come after its end.
 
 ## Three jobs without a pause
 
@@ -35,22 +35,22 @@ The profile showed [the collector](collector-cost.md). All rows but the first be
 
 | Fill to; at least | Mean latency of a staged write, ms | Writes over 80 ms, % | Hosts busy, % | The median job of the two users who shared a scheduler, s |
 | --- | --- | --- | --- | --- |
-| 75%; 25%, before the collector's fix | 85, 159, 110 | 42, 53, 47 | 77, 80, 79 | 2.6 |
+| 75%; 25%, before the collector's fix | 85, 159, 110 | 42, 53, 47 | 77, 80, 79 | 2.3 |
 | 75%; 25% | 95, 110, 75 | 48, 58, 23 | 78, 82, 74 | 2.2 |
-| The same, with the bound by latency | 76, 83, 73 | 33, 34, 30 | 75, 75, 72 | 2.4 |
+| The same, with the bound by latency | 76, 83, 73 | 33, 34, 30 | 75, 75, 72 | 2.5 |
 | 60%; 25%, with bursts | 91, 86, 106 | 48, 38, 49 | 72, 79, 79 | 2.1 |
 | 60%; 15%, with bursts | 86, 85, 70 | 39, 38, 25 | 77, 79, 72 | 2.9 |
 | **50%; 10%, with bursts** | 62, 75, 61 | 16, 31, 15 | 73, 75, 69 | 4.3 |
 | No job, in the first cluster | 44 to 59 | 0 to 15 | 28 to 38 | |
 
-The hosts stay near 75% whatever the aim, for two reasons. Each site's replicas have their own minimum, so jobs on both schedulers get it twice. And once the jobs have written 20 million rows, a compaction takes a whole core all the time.
+The hosts stay near 75% whatever the aim, for two reasons. Each site's replicas have their own minimum, so jobs on both schedulers get it twice. And once the jobs have written about 10 million rows, a compaction takes a whole core all the time.
 
 ## Chosen
 
 A lasting load gets a low rate: up to 50% of the busiest host, and at least 10%. What jobs leave of it is saved, up to one second of all cores, which is about a million results with their listing.
 A burst spends that as fast as the bound in flight allows. Maintenance saves nothing, and a host above 95% ends every burst.
 
-| One job after 10 s of rest, on the second cluster's 25 million rows | Job, s | Write p50; p99, ms |
+| One job after 10 s of rest, on the second cluster, with the outputs of over 300 jobs | Job, s | Write p50; p99, ms |
 | --- | --- | --- |
 | 75%; 25% | 1.37, 1.23, 1.28 | 68, 53, 63; 311, 157, 230 |
 | 60%; 15%, with bursts | 1.01, 1.64, 1.09 | 57, 65, 72; 448, 1,264, 177 |
@@ -61,7 +61,7 @@ That is too noisy to show a gain by itself. [The later run](where-the-time-goes.
 
 ## What failed
 
-- **The bound by latency** (commit b3116c99, without the experiment's switches) lowers a shard's cost in flight while its writes take 1.25 times as long as without deferrable work. It needs no model of costs, and it helped: a quarter less latency.
+- **The bound by latency** (commit b3116c99, without the experiment's switches) lowers a shard's cost in flight while its writes take 1.25 times as long as without deferrable work. It needs no model of costs, and it helped: a sixth less latency.
   But it cannot go below one batch for each replica, and with 16 shards in two sites that is already 140,000 results a second or more. It also followed the hypervisor: the bound fell to a third during single jobs.
 - **The same bound for a slow disk** (K30). With the metadata disks capped at 12 MiB/s and 4,000 writes a second, the p99 was 560 and 200 ms with the bound, and 161, 438 and 466 without; one more run without it did not finish its verification in 25 s. That shows nothing, and K30 stays open.
 - **Savings for the class of inputs.** That class has no bound in flight, so that a small job never waits behind a large one. In the simulated host, 1,000 clients with small batches then raised the users' p99 from under 40 to 167 ms.
