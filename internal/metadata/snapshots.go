@@ -278,29 +278,50 @@ type SnapshotPage struct {
 // ScanSnapshot streams one shard's pinned objects and absent named keys from cursor on, each once, in (bucket ID, key) order.
 // The objects are as StripForTask leaves them, and valid only during the call of visit. It needs no quorum.
 func (c *Client) ScanSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, cursor []byte, visit func(SnapshotPage) error) error {
+	var decoder SnapshotPageDecoder
+	return c.ScanEncodedSnapshot(ctx, snapshot, shard, cursor, func(page *metadatapb.Answer) error {
+		inputs, err := decoder.DecodeInputs(page)
+		if err != nil {
+			return err
+		}
+		return visit(SnapshotPage{inputs, page.HiddenCount, page.Cursor})
+	})
+}
+
+// ScanEncodedSnapshot is ScanSnapshot with each page's EncodedPinned, HiddenCount and Cursor as the shard has sent them.
+func (c *Client) ScanEncodedSnapshot(ctx context.Context, snapshot *Snapshot, shard uint32, cursor []byte, visit func(*metadatapb.Answer) error) error {
 	if err := c.checkSnapshot(snapshot); err != nil {
 		return err
 	}
-	var decoders []metadatapb.InputDecoder
-	var inputs []*metadatapb.PinnedObject
 	return scanShard(ctx, c, shard, &metadatapb.Query{
 		MinimumIndex: snapshot.Indexes[shard], Limit: snapshotPageRowCount, Cursor: cursor,
 		Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
-	}, func(answer *metadatapb.Answer) []*metadatapb.Answer { return []*metadatapb.Answer{answer} }, func(answers []*metadatapb.Answer) (err error) {
-		page := answers[0].EncodedPinned
-		if len(page) == 0 && answers[0].HiddenCount == 0 {
-			return nil
+	}, func(answer *metadatapb.Answer) []*metadatapb.Answer { return []*metadatapb.Answer{answer} }, func(answers []*metadatapb.Answer) error {
+		if page := answers[0]; len(page.EncodedPinned) > 0 || page.HiddenCount > 0 {
+			return visit(page)
 		}
-		if len(page) > len(decoders) {
-			decoders, inputs = make([]metadatapb.InputDecoder, len(page)), make([]*metadatapb.PinnedObject, len(page))
-		}
-		for index, encoded := range page {
-			if inputs[index], err = decoders[index].DecodePinned(encoded); err != nil {
-				return rpc.Errorf(rpc.Corrupt, "decode an input of shard %d: %w", shard, err)
-			}
-		}
-		return visit(SnapshotPage{inputs[:len(page)], answers[0].HiddenCount, answers[0].Cursor})
+		return nil
 	})
+}
+
+// SnapshotPageDecoder decodes the pages of ScanEncodedSnapshot.
+type SnapshotPageDecoder struct {
+	decoders []metadatapb.InputDecoder
+	inputs   []*metadatapb.PinnedObject
+}
+
+// DecodeInputs returns inputs that are valid until its next call.
+func (d *SnapshotPageDecoder) DecodeInputs(page *metadatapb.Answer) (_ []*metadatapb.PinnedObject, err error) {
+	count := len(page.EncodedPinned)
+	if count > len(d.decoders) {
+		d.decoders, d.inputs = make([]metadatapb.InputDecoder, count), make([]*metadatapb.PinnedObject, count)
+	}
+	for index, encoded := range page.EncodedPinned {
+		if d.inputs[index], err = d.decoders[index].DecodePinned(encoded); err != nil {
+			return nil, rpc.Errorf(rpc.Corrupt, "decode an input of a snapshot: %w", err)
+		}
+	}
+	return d.inputs[:count], nil
 }
 
 // ListSnapshotWriters returns the jobs that wrote the objects under prefix that the snapshot's selectors select.

@@ -59,7 +59,7 @@ func (g Grouping) matchKey(key string) (value string, isMatch bool) {
 
 // failUngroupedInputs fails the tasks of stage 0 whose keys select no group of the next stage.
 func failUngroupedInputs(plan *jobpb.Plan, tasks []*jobpb.Task) error {
-	if len(plan.Stages) == 1 || plan.Stages[1].GroupKeyPattern == "" {
+	if !hasGroupKeyPattern(plan) {
 		return nil
 	}
 	grouping, err := NewGrouping(plan.Stages[1])
@@ -89,4 +89,8 @@ func GetInputPath(plan *jobpb.Plan, rowKey []byte, key string) string {
 		return GetFileName(key)
 	}
 	return key[roots[index].DirectorySize:]
+}
+
+func hasGroupKeyPattern(plan *jobpb.Plan) bool {
+	return len(plan.Stages) > 1 && plan.Stages[1].GroupKeyPattern != ""
 }

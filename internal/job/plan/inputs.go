@@ -76,13 +76,29 @@ var errScanPaused = errors.New("the scan of the inputs is paused")
 
 // ScanPages visits the next pages, until visit returns false or the shard has no more.
 func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bool, error)) (hasMore bool, err error) {
+	return s.ScanEncodedPages(ctx, nil, visit)
+}
+
+// ScanEncodedPages is ScanPages, but passes a page whose tasks are all an EncodedTask to visitEncoded, unless that is nil.
+func (s *InputScan) ScanEncodedPages(
+	ctx context.Context, visitEncoded func([]EncodedTask) (bool, error), visit func([]*jobpb.Task) (bool, error),
+) (hasMore bool, err error) {
+	var decoder metadata.SnapshotPageDecoder
 	var tasks []*jobpb.Task
-	position := *s.position.Load()
-	err = s.records.ScanSnapshot(ctx, getSnapshot(s.plan), s.shard, position.cursor, func(page metadata.SnapshotPage) (err error) {
-		s.HiddenCount += page.HiddenCount
-		position.inputCount += int64(len(page.Objects))
-		if tasks, err = BuildTasks(ctx, s.records, s.plan, page.Objects, tasks); err != nil {
-			return err
+	var encodedTasks []EncodedTask
+	visitPage := func(page *metadatapb.Answer) (continues bool, err error) {
+		if visitEncoded != nil {
+			var isEncoded bool
+			if encodedTasks, isEncoded = encodeTasks(s.plan, s.numbering, page.EncodedPinned, encodedTasks); isEncoded {
+				return visitEncoded(encodedTasks)
+			}
+		}
+		inputs, err := decoder.DecodeInputs(page)
+		if err == nil {
+			tasks, err = BuildTasks(ctx, s.records, s.plan, inputs, tasks)
+		}
+		if err != nil {
+			return false, err
 		}
 		// A dry run and a shell have no output bucket, and commit nothing.
 		if s.plan.OutputBucket != nil {
@@ -90,10 +106,16 @@ func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bo
 				s.numbering.NumberTask(task)
 			}
 		}
-		if continues, err := visit(tasks); err != nil || continues || len(page.NextCursor) == 0 {
+		return visit(tasks)
+	}
+	position := *s.position.Load()
+	err = s.records.ScanEncodedSnapshot(ctx, getSnapshot(s.plan), s.shard, position.cursor, func(page *metadatapb.Answer) error {
+		s.HiddenCount += page.HiddenCount
+		position.inputCount += int64(len(page.EncodedPinned))
+		if continues, err := visitPage(page); err != nil || continues || len(page.Cursor) == 0 {
 			return err
 		}
-		position.cursor = slices.Clone(page.NextCursor)
+		position.cursor = slices.Clone(page.Cursor)
 		return errScanPaused
 	})
 	if err != nil && !errors.Is(err, errScanPaused) {
@@ -108,8 +130,8 @@ func (s *InputScan) ScanPages(ctx context.Context, visit func([]*jobpb.Task) (bo
 func (s *InputScan) CountTasks(ctx context.Context) (count int64, err error) {
 	position := s.position.Load()
 	if count = position.inputCount; !position.isEnd {
-		err = s.records.ScanSnapshot(ctx, getSnapshot(s.plan), s.shard, position.cursor, func(page metadata.SnapshotPage) error {
-			count += int64(len(page.Objects))
+		err = s.records.ScanEncodedSnapshot(ctx, getSnapshot(s.plan), s.shard, position.cursor, func(page *metadatapb.Answer) error {
+			count += int64(len(page.EncodedPinned))
 			return nil
 		})
 	}
@@ -117,6 +139,7 @@ func (s *InputScan) CountTasks(ctx context.Context) (count int64, err error) {
 }
 
 // BuildTasks returns one task for each input. It reuses tasks, which may be nil.
+// encodeTasks must decline each input that this changes or fails.
 func BuildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, inputs []*metadatapb.PinnedObject, tasks []*jobpb.Task) ([]*jobpb.Task, error) {
 	for len(tasks) < len(inputs) {
 		tasks = append(tasks, &jobpb.Task{})

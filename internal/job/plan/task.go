@@ -107,13 +107,22 @@ func GetOutputRoot(plan *jobpb.Plan) string { return plan.OutputPrefix + plan.Id
 func GetIntermediateRoot(plan *jobpb.Plan) string { return plan.Id + "/" }
 
 func GetFinalKey(plan *jobpb.Plan, task *jobpb.Task) string {
-	if task.Stage > 0 {
-		return fmt.Sprintf("%sreduce-%05d%s", GetOutputRoot(plan), task.Reducer, plan.OutputSuffix)
+	return string(appendFinalKey(make([]byte, 0, usualKeySize), plan, task))
+}
+
+// usualKeySize lets most output keys be built on the stack.
+const usualKeySize = 256
+
+func appendFinalKey(key []byte, plan *jobpb.Plan, task *jobpb.Task) []byte {
+	switch key = append(append(append(key, plan.OutputPrefix...), plan.Id...), '/'); {
+	case task.Stage > 0:
+		key = append(key, fmt.Sprintf("reduce-%05d", task.Reducer)...)
+	case task.Row != nil:
+		key = append(key, task.Row.Name...)
+	default:
+		key = append(append(append(key, GetBucket(plan, task.Input.BucketId).GetName()...), '/'), task.Input.Key...)
 	}
-	if task.Row != nil {
-		return plan.OutputPrefix + plan.Id + "/" + task.Row.Name + plan.OutputSuffix
-	}
-	return plan.OutputPrefix + plan.Id + "/" + GetBucket(plan, task.Input.BucketId).GetName() + "/" + task.Input.Key + plan.OutputSuffix
+	return append(key, plan.OutputSuffix...)
 }
 
 // getFinalKeySize is the length of getFinalKey for a task of stage 0.
@@ -125,17 +134,27 @@ func getFinalKeySize(plan *jobpb.Plan, task *jobpb.Task) int {
 // they depend on nothing but the plan and the task's identity. A task whose final key exceeds the
 // size limit never runs, and its failure is stored under an intermediate key.
 func GetOutputLocation(plan *jobpb.Plan, task *jobpb.Task) (*clusterpb.Bucket, string) {
+	bucket, key := buildOutputLocation(make([]byte, 0, usualKeySize), plan, task)
+	return bucket, string(key)
+}
+
+// buildOutputLocation overwrites buffer with the key.
+func buildOutputLocation(buffer []byte, plan *jobpb.Plan, task *jobpb.Task) (*clusterpb.Bucket, []byte) {
 	if IsFinalStage(plan, task.Stage) {
-		if key := GetFinalKey(plan, task); len(key) <= metadata.MaxKeyBytes {
+		if key := appendFinalKey(buffer[:0], plan, task); len(key) <= metadata.MaxKeyBytes {
 			return plan.OutputBucket, key
 		}
 	}
-	return GetIntermediateBucket(plan), GetIntermediateRoot(plan) + GetIntermediateName(plan, task)
+	return GetIntermediateBucket(plan), appendIntermediateName(append(buffer[:0], GetIntermediateRoot(plan)...), plan, task)
 }
 
 func GetIntermediateName(plan *jobpb.Plan, task *jobpb.Task) string {
+	return string(appendIntermediateName(make([]byte, 0, usualKeySize), plan, task))
+}
+
+func appendIntermediateName(name []byte, plan *jobpb.Plan, task *jobpb.Task) []byte {
 	digest := sha256.Sum256(GetRowKey(plan, task))
-	return strconv.Itoa(int(task.Stage)) + "/" + hex.EncodeToString(digest[:16])
+	return hex.AppendEncode(append(strconv.AppendUint(name, uint64(task.Stage), 10), '/'), digest[:16])
 }
 
 // TaskNumbering gives tasks their shards and ordinals. Every scheduler of a job derives the same ones, because
@@ -146,17 +165,18 @@ type TaskNumbering struct {
 	// Streams interleave, so the ordinals in each shard are dense.
 	streamCount  uint64
 	nextOrdinals []uint64
+	keyBuffer    []byte
 }
 
 // NewTaskNumbering returns the numbering of one of a stage's streamCount streams.
 func NewTaskNumbering(records *metadata.Client, plan *jobpb.Plan, stream, streamCount int) *TaskNumbering {
-	return &TaskNumbering{records, plan, uint64(streamCount), slices.Repeat([]uint64{uint64(stream)}, int(records.GetShardCount()))}
+	return &TaskNumbering{records, plan, uint64(streamCount), slices.Repeat([]uint64{uint64(stream)}, int(records.GetShardCount())), nil}
 }
 
 // NumberTask numbers the stream's next task.
 func (n *TaskNumbering) NumberTask(task *jobpb.Task) {
-	bucket, key := GetOutputLocation(n.plan, task)
-	task.Shard = n.records.ComputeShard(bucket.Id, key)
+	bucket, key := buildOutputLocation(n.keyBuffer, n.plan, task)
+	task.Shard, n.keyBuffer = n.records.ComputeShard(bucket.Id, aliasString(key)), key
 	task.Ordinal = n.nextOrdinals[task.Shard]
 	n.nextOrdinals[task.Shard] += n.streamCount
 }

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
-	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -59,39 +58,10 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 		return err
 	}
 	defer r.memory.reusableSize.Add(-reusable.EstimateSize())
-	plan := r.initial.Plan
-	addPage := func(tasks []*jobpb.Task) (continues bool, err error) {
-		listed := make([]*task, 0, len(tasks))
-		for _, task := range tasks {
-			if len(finished)+len(reusable) > 0 {
-				rowKey := jobplan.GetRowKey(plan, task)
-				if finished.hasKey(rowKey) {
-					continue
-				}
-				if err := reusable.Attach(rowKey, task); err != nil {
-					return false, err
-				}
-			}
-			listed = append(listed, newTask(newTaskSpec(task)))
-		}
-		return queryLoop(r, func() bool {
-			r.inputCount += int64(len(tasks))
-			for _, t := range listed {
-				r.machine.addListedTask(t)
-			}
-			return r.memory.admitsPage(r.chargeMemory() - scanSize)
-		})
-	}
 	group, groupContext := errgroup.WithContext(ctx)
 	for shard, scan := range scans {
-		group.Go(func() error {
-			pageStart := time.Now()
-			return r.listStream(groupContext, scan, func(tasks []*jobpb.Task) (bool, error) {
-				r.timeline.recordShard("list", shard, pageStart, len(tasks))
-				defer func() { pageStart = time.Now() }()
-				return addPage(tasks)
-			})
-		})
+		stream := &inputStream{runner: r, shard: shard, scan: scan, finished: finished, reusable: reusable, pageStart: time.Now()}
+		group.Go(func() error { return r.listStream(groupContext, stream) })
 	}
 	if err = group.Wait(); err == nil {
 		r.post(func() {
@@ -103,8 +73,8 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	return err
 }
 
-// listStream continues scan whenever resumeScans permits it.
-func (r *runner) listStream(ctx context.Context, scan table.Scan, addPage func([]*jobpb.Task) (bool, error)) (err error) {
+// listStream continues stream whenever resumeScans permits it.
+func (r *runner) listStream(ctx context.Context, stream *inputStream) (err error) {
 	for hasMore := true; hasMore && err == nil; {
 		waiter := make(chan struct{})
 		r.post(func() { r.listing.waiters = append(r.listing.waiters, waiter) })
@@ -114,12 +84,12 @@ func (r *runner) listStream(ctx context.Context, scan table.Scan, addPage func([
 			return context.Cause(ctx)
 		}
 		err = runWithPermit(ctx, r.memory.scans, func() (err error) {
-			hasMore, err = scan.ScanPages(ctx, addPage)
+			hasMore, err = stream.scanPages(ctx)
 			return err
 		})
 		r.post(func() { r.listing.scanCount-- })
 	}
-	r.post(func() { r.hiddenCount += scan.GetHiddenCount() })
+	r.post(func() { r.hiddenCount += stream.scan.GetHiddenCount() })
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -19,14 +20,29 @@ func newTaskSpec(task *jobpb.Task) taskSpec {
 	task.Failure = nil
 	payload, _ := task.MarshalVT() // A Task has no field whose encoding can fail.
 	spec := taskSpec{payload: payload, size: source.GetSize(), shard: task.Shard, failure: failure, holders: make([]rpc.NodeID, len(source.GetCopies()))}
-	// The checksum selects the first holder, which is preferred for a large input. A repeated job then finds it in that node's page cache.
 	for index, stored := range source.GetCopies() {
-		spec.holders[(uint64(index)+source.Checksum>>1)%uint64(len(spec.holders))] = rpc.NodeID(stored.Node)
+		spec.setHolder(index, stored.Node, source.Checksum)
 	}
 	if task.Row != nil {
 		spec.placeRow(task)
 	}
 	return spec
+}
+
+// setHolder records the node of a blob's copy with this index. The blob's checksum selects the first holder, which is
+// preferred for a large input. A repeated job then finds it in that node's page cache.
+func (s *taskSpec) setHolder(index int, node uint32, checksum uint64) {
+	s.holders[(uint64(index)+checksum>>1)%uint64(len(s.holders))] = rpc.NodeID(node)
+}
+
+// newEncodedTask is newTask and newTaskSpec for a task that is not decoded.
+func newEncodedTask(encoded *jobplan.EncodedTask) *task {
+	t := new(task)
+	t.payload, t.holders, t.size, t.shard = encoded.MarshalTask(), t.holderStorage[:encoded.CopyCount], encoded.Size, encoded.Shard
+	for index := range t.holders {
+		t.setHolder(index, encoded.Nodes[index], encoded.Checksum)
+	}
+	return t
 }
 
 // newTask lets a goroutine other than the loop's allocate all that a task normally needs, in one piece of memory.
@@ -41,6 +57,12 @@ const assignmentChunkLength = 64
 
 // maxHeldCount bounds the large inputs that wait for the end of the listing.
 const maxHeldCount = 4096
+
+func (m *machine) addListedTasks(tasks []*task) {
+	for _, t := range tasks {
+		m.addListedTask(t)
+	}
+}
 
 // addListedTask holds a large input back. The shards list their inputs separately, and the first tasks go to their nodes at once.
 func (m *machine) addListedTask(t *task) {

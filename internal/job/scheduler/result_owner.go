@@ -13,6 +13,9 @@ import (
 func areResultsOfNode(response *jobpb.ExchangeResponse, node rpc.NodeID) bool {
 	var decoder metadatapb.ResultDecoder
 	return !slices.ContainsFunc(response.Outcomes, func(outcome *jobpb.Outcome) bool {
+		if !metadatapb.MayHaveProgress(outcome.Result) {
+			return false
+		}
 		result, err := decoder.DecodeResult(outcome.Result)
 		return err != nil || result.Progress != nil && result.Node != uint32(node)
 	})
