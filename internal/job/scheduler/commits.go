@@ -46,8 +46,7 @@ type commit struct {
 	// keeper, unless nil, retains the result until the attempt is revoked in session.
 	keeper  *node
 	session uint64
-	// The sender sets these three. publication is nil unless the result has files to publish.
-	rowKey      []byte
+	// The sender sets these two. publication is nil unless the result has files to publish.
 	publication *publish.Publication
 	status      commitStatus
 }
@@ -63,8 +62,8 @@ type commitBatch struct {
 // commitQueue has its commits in batches, so that a long queue is never copied. Only the last batch may have room.
 type commitQueue struct {
 	batches [][]commit
-	// lastBatchSize is the bytes of the last batch, and capacity its length, with which the next one is allocated.
-	lastBatchSize, capacity, inFlightCount int
+	// lastBatchSize is the bytes of the last batch.
+	lastBatchSize, inFlightCount int
 }
 
 // failTask queues the commit of a failure for a task without attempts.
@@ -75,6 +74,10 @@ func (m *machine) failTask(t *task, failure *jobpb.Failure) {
 
 // acceptResult makes the result of a removed attempt the only candidate of its task.
 func (m *machine) acceptResult(a *attempt, outcome *jobpb.Outcome) {
+	a.node.finishedCount++
+	m.sampleCount++
+	m.sampleSize += a.task.size
+	m.sampleDuration += time.Duration(outcome.DurationUs) * time.Microsecond
 	for len(a.task.attempts) > 0 {
 		m.revokeAttempt(a.task.attempts[0])
 	}
@@ -90,7 +93,7 @@ func (m *machine) queueCommit(c commit) {
 	for int(c.task.shard) >= len(m.commitQueues) {
 		m.commitQueues = append(m.commitQueues, commitQueue{})
 	}
-	m.commitQueues[c.task.shard].pushCommit(c)
+	m.commitQueues[c.task.shard].pushCommit(c, (m.unfinishedCount-m.uncommittedCount)/len(m.commitQueues))
 	c.task.state = taskCommitting
 	m.uncommittedCount++
 	m.budget.isBacklogged = m.budget.isBacklogged || m.uncommittedCount >= m.backlogLimit
@@ -119,13 +122,14 @@ func (q *commitQueue) isLastBatchFull() bool {
 	return len(q.batches[len(q.batches)-1]) >= maxBatchResultCount || q.lastBatchSize >= maxBatchSize
 }
 
-func (q *commitQueue) pushCommit(c commit) {
+// pushCommit takes the number of commits that the queue can expect from now on.
+func (q *commitQueue) pushCommit(c commit, expectedCount int) {
 	if len(q.batches) == 0 || q.isLastBatchFull() {
-		q.batches, q.lastBatchSize = append(q.batches, make([]commit, 0, q.capacity)), 0
+		q.batches, q.lastBatchSize = append(q.batches, make([]commit, 0, min(max(1, expectedCount), maxBatchResultCount))), 0
 	}
 	last := &q.batches[len(q.batches)-1]
 	*last = append(*last, c)
-	q.lastBatchSize, q.capacity = q.lastBatchSize+c.estimateSize(), len(*last)
+	q.lastBatchSize += c.estimateSize()
 }
 
 func (q *commitQueue) isDue(acceptsPartialBatch bool) bool {
@@ -142,6 +146,7 @@ func (q *commitQueue) takeCommits() []commit {
 func (m *machine) handleBatch(batch *commitBatch) {
 	m.commitQueues[batch.shard].inFlightCount--
 	m.uncommittedCount -= len(batch.commits)
+	batch.prefetchTasks()
 	for _, c := range batch.commits {
 		if c.status == commitBusy {
 			m.requeueCommit(c)
@@ -156,7 +161,7 @@ func (m *machine) handleBatch(batch *commitBatch) {
 		}
 		if c.status == commitDone {
 			m.unfinishedSize -= c.task.estimateSize()
-			*c.task = task{state: taskFinished}
+			c.task.payload, c.task.failure, c.task.state = nil, nil, taskFinished // A queue may still hold the task.
 			m.unfinishedCount--
 			m.counts.add(c.outcome)
 			m.stderr.Add(c.outcome)
@@ -164,7 +169,6 @@ func (m *machine) handleBatch(batch *commitBatch) {
 			m.restartRejectedTask(c.task)
 		}
 	}
-	clear(batch.commits)
 	if m.budget.isBacklogged && m.uncommittedCount <= m.backlogLimit*3/4 {
 		m.budget.isBacklogged, m.saturated = false, nil
 		for _, n := range m.nodes {

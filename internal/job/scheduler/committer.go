@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +23,7 @@ var batchCounter = counter.Get("result_batches")
 func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
 	defer r.timeline.recordShard("commit", int(batch.shard), time.Now(), len(batch.commits))
+	batch.prefetchResults()
 	if err := r.recordHostPrograms(); err != nil {
 		r.stop(err)
 		return
@@ -62,10 +62,7 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 			return err
 		}
 	}
-	for index := range batch.commits {
-		batch.commits[index].rowKey = metadatapb.PeekResultTask(batch.commits[index].outcome.Result)
-	}
-	slices.SortFunc(batch.commits, func(first, second commit) int { return bytes.Compare(first.rowKey, second.rowKey) })
+	batch.sortCommits()
 	request, bucket := jobresult.NewResultBatch(plan, stage, r.initial.Epoch)
 	request.Results = make([][]byte, len(batch.commits))
 	for index, c := range batch.commits {

@@ -174,7 +174,7 @@ func (m *machine) startTask(t *task) {
 func (m *machine) recordWaiting(reason string) { m.waiting, m.waitingSince = reason, m.now }
 
 func (m *machine) removeAttempt(a *attempt) {
-	m.budget.count -= 1 + int(a.extraPieceCount)
+	m.budget.count -= a.getCharge()
 	if a.node.attempts.remove(a.id); len(a.node.attempts) == 0 {
 		a.node.idleSince = m.now
 	}
@@ -219,7 +219,7 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 			m.handleStart(a)
 		}
 	}
-	for _, outcome := range response.Outcomes {
+	for _, outcome := range m.acceptSoleResults(n, response.Outcomes) {
 		if a := n.attempts.find(outcome.Attempt); a != nil {
 			m.handleOutcome(a, outcome)
 		}
@@ -241,15 +241,37 @@ func (m *machine) handleStart(a *attempt) {
 	}
 }
 
+// acceptSoleResults is handleOutcome for the results of tasks that have no other attempt, with one pass over the node's
+// attempts. It returns the other outcomes.
+func (m *machine) acceptSoleResults(n *node, outcomes []*jobpb.Outcome) (others []*jobpb.Outcome) {
+	n.attempts.prefetchTasks(len(outcomes))
+	nextIndex, end := 0, 0
+	for _, outcome := range outcomes {
+		index, isFound := n.attempts.search(outcome.Attempt, nextIndex)
+		if !isFound || n.attempts[index].attempt == nil {
+			continue
+		}
+		a := n.attempts[index].attempt
+		hasResult := outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED || outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_FAILED
+		if nextIndex = index + 1; !hasResult || len(a.task.attempts) > 1 {
+			others = append(others, outcome)
+			continue
+		}
+		n.attempts[index].attempt, a.task.attempts, end = nil, a.task.attempts[:0], max(end, nextIndex)
+		m.budget.count -= a.getCharge()
+		m.acceptResult(a, outcome)
+	}
+	if n.attempts.removeEnded(end); end > 0 && len(n.attempts) == 0 {
+		n.idleSince = m.now
+	}
+	return others
+}
+
 func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 	t := a.task
 	m.removeAttempt(a)
 	switch outcome.Kind {
 	case jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, jobpb.OutcomeKind_OUTCOME_KIND_FAILED:
-		a.node.finishedCount++
-		m.sampleCount++
-		m.sampleSize += t.size
-		m.sampleDuration += time.Duration(outcome.DurationUs) * time.Microsecond
 		m.acceptResult(a, outcome)
 		return
 	case jobpb.OutcomeKind_OUTCOME_KIND_REPLACED:

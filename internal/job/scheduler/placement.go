@@ -59,7 +59,13 @@ const assignmentChunkLength = 64
 const maxHeldCount = 4096
 
 func (m *machine) addListedTasks(tasks []*task) {
-	for _, t := range tasks {
+	if len(tasks) >= len(m.nodes)/2 {
+		m.prefetchNodes()
+	}
+	for index, t := range tasks {
+		if index%prefetchCount == 0 {
+			fifo(tasks[index:]).prefetchTasks()
+		}
 		m.addListedTask(t)
 	}
 }
@@ -192,12 +198,14 @@ func (m *machine) placeTask(t *task) {
 		return
 	}
 	t.state = taskPending
+	hasUsableHolder := false
 	for index, id := range t.holders {
 		n := m.getNode(id)
 		n.queue.push(t, index == 0)
 		n.pendingCount++
+		hasUsableHolder = hasUsableHolder || n.isUsable()
 	}
-	if !m.hasUsableHolder(t) {
+	if !hasUsableHolder {
 		m.unplaced.push(t)
 	}
 }
@@ -265,10 +273,17 @@ func (m *machine) fillWindow(n *node) {
 		n.window = max(n.window, min(n.pendingCount/blindQueueDivisor, maxBlindWindowPerSlot*n.slotCount))
 	}
 	minAttemptCount := m.countTasksPerRound(n)
-	for n.window = max(n.window, minAttemptCount); n.hasRoom(); {
+	n.window = max(n.window, minAttemptCount)
+	if expectedCount := min(n.window-len(n.attempts), n.pendingCount); expectedCount > 0 && n.hasRoom() {
+		n.attempts, n.request.Assignments = slices.Grow(n.attempts, expectedCount), slices.Grow(n.request.Assignments, expectedCount)
+	}
+	for visitedCount := 0; n.hasRoom(); visitedCount++ {
 		t := n.queue.peek()
 		if t == nil {
 			return
+		}
+		if visitedCount%prefetchCount == 1 {
+			n.queue.classes[len(n.queue.classes)-1].prefetchTasks()
 		}
 		isPending := t.state == taskPending && slices.Contains(t.holders, n.id)
 		if isPending && len(n.attempts) >= minAttemptCount && !m.isFairShare(n, t) {

@@ -276,6 +276,7 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 	if request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota; sent.opensSession {
 		request.Plan, method = r.initial.Plan, job.ExchangeMethod
 	}
+	sent.prefetchPayloads()
 	start, assignmentCount := time.Now(), len(request.Assignments)
 	method.Start(transport, node, request, func(response *jobpb.ExchangeResponse, err error) {
 		if err != nil || !areResultsOfNode(response, node) {

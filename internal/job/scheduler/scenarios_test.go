@@ -286,42 +286,53 @@ func TestMissingRowFailsTheJob(t *testing.T) {
 	require.EqualValues(t, 1, record.Progress.FailedCount)
 }
 
-// BenchmarkMillionTasks measures the machine alone: encoding, placing and tracking a million inputs on 1,000 nodes.
+// BenchmarkMillionTasks measures the runner's loop alone: placing and tracking a million inputs on 1,000 nodes.
 func BenchmarkMillionTasks(b *testing.B) {
-	const taskCount, nodeCount = 1_000_000, 1000
+	const taskCount, nodeCount, window = 1_000_000, 1000, 128
+	var loopDuration time.Duration
+	measureLoop := func(run func()) {
+		start := time.Now()
+		run()
+		loopDuration += time.Since(start)
+	}
 	for b.Loop() {
-		m := newSimulation(b, 1, nodeCount, 1).machine
+		m, page := newSimulation(b, 1, nodeCount, 1).machine, []*task{}
 		for index := range taskCount {
-			m.addTask(newTaskSpec(newBenchmarkTask(index, nodeCount)))
+			if page = append(page, newTask(newTaskSpec(newBenchmarkTask(index, nodeCount)))); len(page) == 1000 {
+				measureLoop(func() { m.addListedTasks(page) })
+				page = page[:0]
+			}
 		}
-		b.StopTimer()
 		var memory runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&memory)
 		b.ReportMetric(float64(memory.HeapAlloc)/(1<<20), "live-MiB")
-		b.StartTimer()
 		for m.unfinishedCount > 0 {
 			m.now += 2 * simulationStep
-			exchanges, batches := m.flush()
-			for _, batch := range batches {
-				m.handleBatch(batch)
-			}
+			var exchanges []exchange
+			var batches []*commitBatch
+			measureLoop(func() {
+				exchanges, batches = m.flush()
+				for _, batch := range batches {
+					m.handleBatch(batch)
+				}
+			})
 			for _, sent := range exchanges {
-				response := &jobpb.ExchangeResponse{Window: 4}
+				response := &jobpb.ExchangeResponse{Window: window}
 				for _, assignment := range sent.request.Assignments {
 					response.Outcomes = append(response.Outcomes, &jobpb.Outcome{Attempt: assignment.Attempt, Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED})
 				}
-				m.handleResponse(sent.node, sent.request.Session, response)
+				measureLoop(func() { m.handleResponse(sent.node, sent.request.Session, response) })
 			}
 		}
 	}
-	b.ReportMetric(float64(b.N)*taskCount/b.Elapsed().Seconds(), "tasks/s")
+	b.ReportMetric(float64(loopDuration.Nanoseconds())/float64(b.N)/taskCount, "loop-ns/task")
 }
 
 func newBenchmarkTask(index, nodeCount int) *jobpb.Task {
 	id := &blobpb.WriteID{Shard: 7, Writer: rand.Uint64(), Sequence: uint64(index)}
 	copies := []*blobpb.Copy{{Node: uint32(2*rand.IntN(nodeCount/2) + 1), Id: id}, {Node: uint32(2*rand.IntN(nodeCount/2) + 2), Id: id}}
-	return &jobpb.Task{Input: &metadatapb.PinnedObject{
+	return &jobpb.Task{Shard: rand.Uint32N(16), Input: &metadatapb.PinnedObject{
 		BucketId: 2, Key: fmt.Sprintf("runs/2027/flowcell-0042/lane-3/sample-%09d_R1.fastq.gz", index),
 		Object: &metadatapb.Object{Md5: make([]byte, 16), Blob: &blobpb.Blob{Id: id, Size: 20_000, Checksum: rand.Uint64(), Copies: copies}},
 	}}

@@ -65,6 +65,8 @@ type attempt struct {
 	extraPieceCount uint16
 }
 
+func (a *attempt) getCharge() int { return 1 + int(a.extraPieceCount) }
+
 // nodeInfo describes a node that may run the job's tasks.
 type nodeInfo struct {
 	id          rpc.NodeID
