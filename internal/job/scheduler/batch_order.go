@@ -31,7 +31,9 @@ func (b *commitBatch) sortCommits() {
 	slices.Sort(sorted)
 	for start, end := 0, 1; end <= len(sorted); end++ {
 		if end == len(sorted) || sorted[end]>>indexBitCount != sorted[start]>>indexBitCount {
-			slices.SortFunc(sorted[start:end], func(first, second uint64) int { return bytes.Compare(rowKeys[first&indexMask], rowKeys[second&indexMask]) })
+			slices.SortFunc(sorted[start:end], func(first, second uint64) int {
+				return bytes.Compare(rowKeys[first&indexMask], rowKeys[second&indexMask])
+			})
 			start = end
 		}
 	}

@@ -424,6 +424,7 @@ func (m *machine) tick() {
 	if m.updatePacking(); m.packedNode != nil {
 		return
 	}
+	m.repeatOverdueAttempts()
 	m.shareShortTasks()
 	m.addSecondAttempts()
 	m.findSaturatedNodes()

@@ -27,7 +27,8 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	// shortTickInterval replaces it in a stage of short tasks, whose end would otherwise wait for ticks.
-	shortTickInterval = 25 * time.Millisecond
+	shortTickInterval  = 25 * time.Millisecond
+	endingTickInterval = 10 * time.Millisecond
 	// maxClockStep bounds the machine's time across a pause of this process, so that
 	// sessions whose answers are waiting in socket buffers do not time out.
 	maxClockStep = 500 * time.Millisecond
@@ -182,11 +183,8 @@ func (r *runner) runLoop() {
 			if wait.IsClosed(changes) {
 				changes = r.refreshNodes()
 			}
-			if r.machine.tick(); r.machine.hasShortTasks() {
-				ticker.Reset(shortTickInterval)
-			} else {
-				ticker.Reset(tickInterval)
-			}
+			r.machine.tick()
+			ticker.Reset(r.chooseTickInterval())
 		}
 		if r.resumeScans() {
 			r.machine.startHeldTasks()
@@ -208,6 +206,16 @@ func (r *runner) runLoop() {
 			}
 		}
 	}
+}
+
+func (r *runner) chooseTickInterval() time.Duration {
+	switch {
+	case r.machine.isShortStageEnding():
+		return endingTickInterval
+	case r.machine.hasShortTasks():
+		return shortTickInterval
+	}
+	return tickInterval
 }
 
 // refreshNodes passes the storage nodes to the machine, and returns the signal of their next change.

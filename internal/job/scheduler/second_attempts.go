@@ -9,13 +9,13 @@ import (
 )
 
 // isStraggler compares a started attempt with the stage's finished ones, once those are the majority.
-func (m *machine) isStraggler(a *attempt) bool {
-	if m.sampleCount < int64(m.unfinishedCount) {
+func (m *machine) isStraggler(a *attempt, minAge time.Duration) bool {
+	if m.sampleCount < int64(m.unfinishedCount-m.uncommittedCount) {
 		return false
 	}
 	sizeRatio := float64(a.task.size*m.sampleCount) / float64(max(1, m.sampleSize))
 	expected := float64(m.sampleDuration) / float64(m.sampleCount) * max(1, sizeRatio)
-	return m.now-a.since > max(minStragglerAge, time.Duration(stragglerFactor*expected))
+	return m.now-a.since > max(minAge, time.Duration(stragglerFactor*expected))
 }
 
 // addSecondAttempts gives idle nodes the tasks that wait or straggle elsewhere. A waiting task stays in both
@@ -28,7 +28,7 @@ func (m *machine) addSecondAttempts() {
 	for _, n := range m.nodes {
 		for _, entry := range n.attempts.listAssignedBefore(m.now - queueTimeout) {
 			a := entry.attempt
-			isLate := a.isStarted && m.isStraggler(a) || !a.isStarted && (!m.hasShortTasks() || len(a.task.holders) == 0)
+			isLate := a.isStarted && m.isStraggler(a, minStragglerAge) || !a.isStarted && (!m.hasShortTasks() || len(a.task.holders) == 0)
 			// A task that has met a fault gets no second attempt, since that would bypass its backoff.
 			if isLate && len(a.task.attempts) == 1 && a.task.backoffCount == 0 {
 				candidates = append(candidates, a)
@@ -37,18 +37,17 @@ func (m *machine) addSecondAttempts() {
 	}
 	slices.SortFunc(candidates, func(first, second *attempt) int { return cmp.Compare(first.id, second.id) })
 	for _, a := range candidates {
-		if n := m.chooseSecondNode(a); n != nil {
+		if n := m.chooseSecondNode(a.task, func(n *node) bool { return n != a.node && n.isIdle() }); n != nil {
 			m.assignTask(a.task, n).isSpeculative = a.isStarted
 		}
 	}
 }
 
-func (m *machine) chooseSecondNode(a *attempt) *node {
-	isSuitable := func(n *node) bool { return n != a.node && n.isIdle() }
-	if len(a.task.holders) == 0 {
+func (m *machine) chooseSecondNode(t *task, isSuitable func(*node) bool) *node {
+	if len(t.holders) == 0 {
 		return m.chooseNode(isSuitable)
 	}
-	for _, id := range a.task.holders {
+	for _, id := range t.holders {
 		if n := m.getNode(id); isSuitable(n) {
 			return n
 		}

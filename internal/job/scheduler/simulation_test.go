@@ -63,10 +63,10 @@ type simulation struct {
 	// trace records every assignment.
 	trace []string
 
-	taskDuration, minReportDelay            time.Duration
-	lossProbability, discardProbability     float64
-	lastAssignment                          map[uint32]time.Duration
-	remoteCount, schedulerCommittedRowCount int
+	taskDuration, minReportDelay, tickInterval time.Duration
+	lossProbability, discardProbability        float64
+	lastAssignment                             map[uint32]time.Duration
+	remoteCount, schedulerCommittedRowCount    int
 	// A batch takes up to maxCommitDelay. retainProbability is the share of outputs with copies.
 	maxCommitDelay                     time.Duration
 	retainProbability, busyProbability float64
@@ -77,7 +77,7 @@ type simulation struct {
 func newSimulation(t testing.TB, seed uint64, nodeCount, slotCount int) *simulation {
 	s := &simulation{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), machine: newMachine(seed), rows: map[uint32]jobpb.OutcomeKind{},
-		taskDuration: 30 * time.Millisecond, windowPerSlot: 3, lastAssignment: map[uint32]time.Duration{},
+		taskDuration: 30 * time.Millisecond, tickInterval: tickInterval, windowPerSlot: 3, lastAssignment: map[uint32]time.Duration{},
 	}
 	for index := range nodeCount {
 		info := nodeInfo{id: rpc.NodeID(index + 1), slotCount: slotCount, isLive: true, isNear: index%2 == 0, site: fmt.Sprint(index % 2)}
@@ -295,7 +295,7 @@ func (s *simulation) step() {
 		}
 	}
 	m := s.machine
-	if m.now%tickInterval == 0 {
+	if m.now%s.tickInterval == 0 {
 		m.tick()
 	}
 	exchanges, batches := m.flush()
