@@ -20,6 +20,8 @@ type routePlan struct {
 	overloaded rpc.NodeID
 	// Before hedgeTime, an attempt on a live replica may be waiting for credit.
 	hedgeTime time.Time
+	// hedgesEarly exempts the second attempt from hedgeTime.
+	hedgesEarly bool
 }
 
 // deferHedges lets the only attempt in flight, which began at start, wait for credit.
@@ -55,11 +57,11 @@ func (p *routePlan) chooseAttempt() (replica rpc.NodeID, delay time.Duration) {
 		p.tried = slices.Clone(p.inFlight)
 		return 0, p.backoff.NextDelay()
 	}
-	if p.hasLiveAttempt() && (time.Now().Before(p.hedgeTime) || !p.router.budget.TakeToken()) {
+	if p.hasLiveAttempt() && (time.Now().Before(p.hedgeTime) && !p.hedgesEarly || !p.router.budget.TakeToken()) {
 		return 0, retry.AddJitter(hedgeDelay / 2)
 	}
 	p.inFlight, p.tried, p.overloaded = append(p.inFlight, replica), append(p.tried, replica), 0
-	if !p.isLive(replica) {
+	if p.hedgesEarly = false; !p.isLive(replica) {
 		return replica, p.backoff.NextDelay()
 	}
 	return replica, retry.AddJitter(hedgeDelay << (len(p.inFlight) - 1))

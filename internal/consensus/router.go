@@ -101,6 +101,21 @@ func (r *Router) chooseReplica(group GroupID, excluded []rpc.NodeID) rpc.NodeID 
 	return best
 }
 
+type earlyHedgeKey struct{}
+
+// WithEarlyHedge makes Route try a second replica after delay, even if the request may wait for credit. It is for a
+// caller that knows how long its last such request took.
+func WithEarlyHedge(ctx context.Context, delay time.Duration) context.Context {
+	return context.WithValue(ctx, earlyHedgeKey{}, delay)
+}
+
+func getFirstHedgeDelay(ctx context.Context) time.Duration {
+	if delay, isEarly := ctx.Value(earlyHedgeKey{}).(time.Duration); isEarly {
+		return delay
+	}
+	return hedgeDelay
+}
+
 type attemptResult[Response any] struct {
 	replica  rpc.NodeID
 	response Response
@@ -130,7 +145,7 @@ func Route[Response any](ctx context.Context, router *Router, group GroupID, att
 		cancel()
 	}
 	router.budget.RecordRequest()
-	hedge := time.AfterFunc(hedgeDelay, runFallback)
+	hedge := time.AfterFunc(getFirstHedgeDelay(ctx), runFallback)
 	first.response, first.err = attempt(ctx, first.replica)
 	isOnlyAttempt := hedge.Stop()
 	if isOnlyAttempt && !rpc.IsTransient(first.err) {
@@ -200,7 +215,8 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 	plan := routePlan{router: router, group: group, inFlight: []rpc.NodeID{first}, tried: []rpc.NodeID{first}}
 	plan.deferHedges(ctx, start)
 	var cause error
-	next := time.NewTimer(hedgeDelay - time.Since(start))
+	plan.hedgesEarly = ctx.Value(earlyHedgeKey{}) != nil
+	next := time.NewTimer(getFirstHedgeDelay(ctx) - time.Since(start))
 	defer next.Stop()
 	for {
 		select {

@@ -125,6 +125,17 @@ func TestWaitForCreditIsNotHedged(t *testing.T) {
 	})
 }
 
+func TestEarlyHedgeTriesOneOtherReplicaDuringWaitForCredit(t *testing.T) {
+	router := newTestRouter(t)
+	synctest.Test(t, func(t *testing.T) {
+		const delay = 50 * time.Millisecond
+		ctx := WithEarlyHedge(credit.WithWork(t.Context(), credit.Work{Class: credit.Input, Cost: 1}), delay)
+		require.Len(t, countAttempts(ctx, router, 1, delay-time.Millisecond, blockAttempt), 1)
+		require.Len(t, countAttempts(ctx, router, 1, delay+time.Millisecond, blockAttempt), 2)
+		require.Len(t, countAttempts(ctx, router, 1, credit.MaxWait, blockAttempt), 2)
+	})
+}
+
 func TestRouteReturnsDefinitiveError(t *testing.T) {
 	_, _, err := routeByName(t.Context(), newTestRouter(t), map[string]error{"west-1": rpc.Errorf(rpc.Conflict, "exists")})
 	require.Equal(t, rpc.Conflict, rpc.GetCode(err))

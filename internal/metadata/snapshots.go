@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/credit"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
@@ -33,8 +34,12 @@ const (
 	maxBlockKeyCount  = 128
 	maxBlockSize      = 2 << 10
 	maxBlocksPerEntry = 256
-	// snapshotPageRowCount is small, so that the first tasks start early and a page occupies a core for about 3 ms.
-	snapshotPageRowCount = 1024
+	// A first page is small, so that the first tasks start early. A later one occupies a core for about 6 ms.
+	firstSnapshotPageRowCount, snapshotPageRowCount = 1024, 2048
+	// A job ends with its slowest shard, and any replica has the page. So a second one is asked
+	// after pageHedgeFactor times the duration of the previous page. See journal/stalled-nodes.md.
+	pageHedgeFactor   = 4
+	minPageHedgeDelay = 50 * time.Millisecond
 )
 
 // SnapshotRequest describes a snapshot. The ID is new for each call. Keys may number millions.
@@ -293,15 +298,24 @@ func (c *Client) ScanEncodedSnapshot(ctx context.Context, snapshot *Snapshot, sh
 	if err := c.checkSnapshot(snapshot); err != nil {
 		return err
 	}
-	return scanShard(ctx, c, shard, &metadatapb.Query{
-		MinimumIndex: snapshot.Indexes[shard], Limit: snapshotPageRowCount, Cursor: cursor,
+	p := newPager(shard, &metadatapb.Query{
+		MinimumIndex: snapshot.Indexes[shard], Cursor: cursor,
 		Operation: &metadatapb.Query_ScanPin{ScanPin: &metadatapb.PinQuery{SnapshotId: snapshot.ID}},
-	}, func(answer *metadatapb.Answer) []*metadatapb.Answer { return []*metadatapb.Answer{answer} }, func(answers []*metadatapb.Answer) error {
-		if page := answers[0]; len(page.EncodedPinned) > 0 || page.HiddenCount > 0 {
-			return visit(page)
-		}
-		return nil
 	})
+	limit, hedgeDelay := firstSnapshotPageRowCount, time.Duration(0)
+	fetch := func(ctx context.Context) (pages []*metadatapb.Answer, hasMore bool, err error) {
+		if hedgeDelay > 0 {
+			ctx = consensus.WithEarlyHedge(ctx, hedgeDelay)
+		}
+		start := time.Now()
+		page, err := c.fetchPage(ctx, p, limit)
+		limit, hedgeDelay = snapshotPageRowCount, max(minPageHedgeDelay, pageHedgeFactor*time.Since(start))
+		if len(page.GetEncodedPinned()) > 0 || page.GetHiddenCount() > 0 {
+			pages = append(pages, page)
+		}
+		return pages, !p.exhausted, err
+	}
+	return visitPages(ctx, func(pages []*metadatapb.Answer) error { return visit(pages[0]) }, fetch)
 }
 
 // SnapshotPageDecoder decodes the pages of ScanEncodedSnapshot.

@@ -85,6 +85,8 @@ type Agent struct {
 	storeBatch   chan struct{}
 	batchedCount int
 	storeTimer   *time.Timer
+	// hasHeartbeatTimer is set while a call of sendHeartbeats is scheduled.
+	hasHeartbeatTimer bool
 }
 
 // New registers the agent's methods.
@@ -170,7 +172,7 @@ func (a *Agent) dropJob(j *jobState) {
 	j.closeSession()
 	j.dropDetachedAttempts()
 	a.sandboxes.closeIdle(func(idle idleSandbox) bool { return idle.job == j })
-	a.startAttempts()
+	a.requestAdmission()
 }
 
 // startAttempts runs queued attempts while they fit. The caller holds the mutex.

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// heartbeatInterval is the longest that the agent holds a request.
+	// heartbeatInterval is the longest that the agent holds all requests of a scheduler.
 	heartbeatInterval = 500 * time.Millisecond
 	// reportDelay batches the outcomes of a job that has other work on the node. No task waits for it.
 	reportDelay = 20 * time.Millisecond
@@ -28,6 +28,9 @@ const (
 	maxQueuedPerSlot = 1024
 	// admissionPollInterval separates the admissions that only the passing of time can have made possible.
 	admissionPollInterval = 50 * time.Millisecond
+	// With more than maxUnpacedJobCount jobs, messages lead to one admission in admissionIntervalPerJob for each job.
+	maxUnpacedJobCount      = 64
+	admissionIntervalPerJob = 25 * time.Microsecond
 	// waitingLifetime is how long responses repeat the reason of a failed store.
 	waitingLifetime = 2 * time.Second
 )
@@ -119,6 +122,7 @@ type jobState struct {
 	heldReply        func(*jobpb.ExchangeResponse, error)
 	responseTimer    *time.Timer
 	responseDeadline time.Time
+	heartbeat        sessionHeartbeat
 	outcomes         []*jobpb.Outcome
 	started          []uint64
 	reportedWindow   int
@@ -192,7 +196,7 @@ func (j *jobState) closeSession() {
 	}
 	j.retained = map[uint64]*attempt{}
 	j.responseTimer.Stop()
-	j.hostPrograms.reportedCount = 0
+	j.hostPrograms.reportedCount, j.heartbeat = 0, sessionHeartbeat{}
 	j.attempts, j.queue, j.outcomes, j.started, j.heldReply, j.reportedWindow = map[uint64]*attempt{}, nil, nil, nil, nil, 0
 }
 
@@ -262,7 +266,7 @@ func (a *Agent) getSession(request *jobpb.ExchangeRequest) (*jobState, error) {
 	return j, nil
 }
 
-func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, reply func(*jobpb.ExchangeResponse, error)) {
+func (a *Agent) handleExchange(from rpc.NodeID, request *jobpb.ExchangeRequest, reply func(*jobpb.ExchangeResponse, error)) {
 	attempts := make([]*attempt, len(request.Assignments))
 	for index, assignment := range request.Assignments {
 		attempts[index] = &attempt{id: assignment.Attempt, isRemote: assignment.Remote, isOverflow: assignment.Overflow, maxPieceCount: int(assignment.MaxPieceCount)}
@@ -301,18 +305,39 @@ func (a *Agent) handleExchange(_ rpc.NodeID, request *jobpb.ExchangeRequest, rep
 	for _, shard := range request.RejectingShards {
 		a.config.Objects.Metadata.CheckWriter(shard)
 	}
+	if request.SharesHeartbeats {
+		j.heartbeat.scheduler = from
+	}
 	if j.heldReply != nil {
 		reply(&jobpb.ExchangeResponse{}, nil)
 	} else {
 		j.heldReply, j.responseDeadline = reply, j.lastContact.Add(heartbeatInterval)
 		j.responseTimer.Reset(heartbeatInterval)
+		a.extendQuietHold(j)
 	}
-	// The choice of the next attempt visits all jobs, so the heartbeats of hundreds must not each repeat it.
 	if len(attempts)+len(request.RevokedAttempts) > 0 || j.lastContact.Sub(a.allocator.lastPollAt) >= admissionPollInterval {
-		a.allocator.lastPollAt = j.lastContact
-		a.startAttempts()
+		a.requestAdmission()
 	}
 	a.scheduleResponse(j)
+}
+
+// requestAdmission calls startAttempts for a message of a scheduler. That visits all jobs, so with hundreds of them
+// several messages share one call. The caller holds the mutex.
+func (a *Agent) requestAdmission() {
+	now, previous := time.Now(), a.allocator.lastPollAt
+	next := previous.Add(time.Duration(len(a.jobs)) * admissionIntervalPerJob)
+	switch {
+	case len(a.jobs) <= maxUnpacedJobCount || !next.After(now):
+		a.allocator.lastPollAt = now
+		a.startAttempts()
+	case !previous.After(now): // Otherwise a call is scheduled.
+		a.allocator.lastPollAt = next
+		time.AfterFunc(next.Sub(now), func() {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.startAttempts()
+		})
+	}
 }
 
 func (j *jobState) addAttempt(t *attempt) {
@@ -397,4 +422,5 @@ func (a *Agent) sendResponse(j *jobState) {
 	}
 	j.heldReply(response, nil)
 	j.heldReply, j.outcomes, j.started = nil, nil, nil
+	j.heartbeat.wasQuiet, j.heartbeat.quietSince = a.isQuiet(j), time.Time{}
 }

@@ -2270,7 +2270,9 @@ type Result struct {
 	Row   *Row    `protobuf:"bytes,20,opt,name=row,proto3" json:"row,omitempty"`
 	Group *string `protobuf:"bytes,490,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// When the job reached the node, by that node's clock, if a task of stage 0 has succeeded on the host. Since format version 5.
-	HostUnixMs    int64 `protobuf:"varint,21,opt,name=host_unix_ms,json=hostUnixMs,proto3" json:"host_unix_ms,omitempty"`
+	HostUnixMs int64 `protobuf:"varint,21,opt,name=host_unix_ms,json=hostUnixMs,proto3" json:"host_unix_ms,omitempty"`
+	// Those that the job's record may have lacked at the commit. Since format version 5.
+	HostPrograms  []*HostProgram `protobuf:"bytes,142,rep,name=host_programs,json=hostPrograms,proto3" json:"host_programs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2443,6 +2445,13 @@ func (x *Result) GetHostUnixMs() int64 {
 		return x.HostUnixMs
 	}
 	return 0
+}
+
+func (x *Result) GetHostPrograms() []*HostProgram {
+	if x != nil {
+		return x.HostPrograms
+	}
+	return nil
 }
 
 // OutputFile is a file that a task left in its output directory.
@@ -3010,9 +3019,11 @@ type ExchangeRequest struct {
 	OutputQuota *OutputQuota `protobuf:"bytes,30,opt,name=output_quota,json=outputQuota,proto3" json:"output_quota,omitempty"`
 	// The room for hidden outputs. Unset if the submitter has no quota.
 	IntermediateQuota *OutputQuota `protobuf:"bytes,31,opt,name=intermediate_quota,json=intermediateQuota,proto3" json:"intermediate_quota,omitempty"`
-	Init              *InitResult  `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The scheduler takes a response of any session as a heartbeat of all its sessions with the agent. Version 4 neither sets nor reads it.
+	SharesHeartbeats bool        `protobuf:"varint,150,opt,name=shares_heartbeats,json=sharesHeartbeats,proto3" json:"shares_heartbeats,omitempty"`
+	Init             *InitResult `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
@@ -3113,6 +3124,13 @@ func (x *ExchangeRequest) GetIntermediateQuota() *OutputQuota {
 		return x.IntermediateQuota
 	}
 	return nil
+}
+
+func (x *ExchangeRequest) GetSharesHeartbeats() bool {
+	if x != nil {
+		return x.SharesHeartbeats
+	}
+	return false
 }
 
 func (x *ExchangeRequest) GetInit() *InitResult {
@@ -4529,7 +4547,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\rStreamExcerpt\x12\x12\n" +
 	"\x04head\x18\x01 \x01(\fR\x04head\x12\x12\n" +
 	"\x04tail\x18\x02 \x01(\fR\x04tail\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xf8\x05\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\xb7\x06\n" +
 	"\x06Result\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -4554,7 +4572,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x03row\x18\x14 \x01(\v2\x0f.mobula.job.RowR\x03row\x12\x1a\n" +
 	"\x05group\x18\xea\x03 \x01(\tH\x00R\x05group\x88\x01\x01\x12 \n" +
 	"\fhost_unix_ms\x18\x15 \x01(\x03R\n" +
-	"hostUnixMsB\b\n" +
+	"hostUnixMs\x12=\n" +
+	"\rhost_programs\x18\x8e\x01 \x03(\v2\x17.mobula.job.HostProgramR\fhostProgramsB\b\n" +
 	"\x06_groupJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"m\n" +
 	"\n" +
 	"OutputFile\x12\x12\n" +
@@ -4605,7 +4624,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
 	"\boverflow\x18\x04 \x01(\bR\boverflow\x12&\n" +
-	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\xe6\x03\n" +
+	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\x94\x04\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -4616,7 +4635,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x10rejecting_shards\x18n \x03(\rR\x0frejectingShards\x12&\n" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
-	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\x12*\n" +
+	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\x12,\n" +
+	"\x11shares_heartbeats\x18\x96\x01 \x01(\bR\x10sharesHeartbeats\x12*\n" +
 	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\x9e\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
@@ -4852,41 +4872,42 @@ var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	20, // 32: mobula.job.Result.failure:type_name -> mobula.job.Failure
 	24, // 33: mobula.job.Result.files:type_name -> mobula.job.OutputFile
 	27, // 34: mobula.job.Result.row:type_name -> mobula.job.Row
-	50, // 35: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	23, // 36: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	48, // 37: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	48, // 38: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	51, // 39: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	51, // 40: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	25, // 41: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	20, // 42: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	27, // 43: mobula.job.Task.row:type_name -> mobula.job.Row
-	28, // 44: mobula.job.Task.group:type_name -> mobula.job.Group
-	8,  // 45: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	29, // 46: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	7,  // 47: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	7,  // 48: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	18, // 49: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
-	1,  // 50: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	26, // 51: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	18, // 52: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	31, // 53: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	2,  // 54: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
-	17, // 55: mobula.job.ExchangeResponse.host_programs:type_name -> mobula.job.HostProgram
-	8,  // 56: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	26, // 57: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	20, // 58: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	8,  // 59: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	42, // 60: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	51, // 61: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	23, // 62: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	24, // 63: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	17, // 64: mobula.job.PieceResponse.host_programs:type_name -> mobula.job.HostProgram
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	17, // 35: mobula.job.Result.host_programs:type_name -> mobula.job.HostProgram
+	50, // 36: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	23, // 37: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	48, // 38: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	48, // 39: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	51, // 40: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	51, // 41: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	25, // 42: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	20, // 43: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	27, // 44: mobula.job.Task.row:type_name -> mobula.job.Row
+	28, // 45: mobula.job.Task.group:type_name -> mobula.job.Group
+	8,  // 46: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	29, // 47: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	7,  // 48: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	7,  // 49: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	18, // 50: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 51: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	26, // 52: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	18, // 53: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	31, // 54: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	2,  // 55: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
+	17, // 56: mobula.job.ExchangeResponse.host_programs:type_name -> mobula.job.HostProgram
+	8,  // 57: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	26, // 58: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	20, // 59: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	8,  // 60: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	42, // 61: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	51, // 62: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	23, // 63: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	24, // 64: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	17, // 65: mobula.job.PieceResponse.host_programs:type_name -> mobula.job.HostProgram
+	66, // [66:66] is the sub-list for method output_type
+	66, // [66:66] is the sub-list for method input_type
+	66, // [66:66] is the sub-list for extension type_name
+	66, // [66:66] is the sub-list for extension extendee
+	0,  // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }

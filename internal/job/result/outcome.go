@@ -70,7 +70,7 @@ func NewOutcome(plan *jobpb.Plan, task *jobpb.Task, result *jobpb.Result, output
 	if output.Task, output.Ordinal, output.Failed = jobplan.GetRowKey(plan, task), task.Ordinal, result.Failure != nil; output.Blob != nil {
 		nameOutput(plan, task, output)
 	}
-	outcome := summarizeResult(result)
+	outcome := SummarizeResult(result)
 	outcome.Result, err = output.MarshalVT()
 	return outcome, err
 }
@@ -121,17 +121,8 @@ func checkDecodedResult(jobID string, result *jobpb.Result, decodeErr error) err
 	return nil
 }
 
-// NewCommittedOutcome returns the outcome that describes a committed row.
-func NewCommittedOutcome(row *metadatapb.TaskResult) (*jobpb.Outcome, error) {
-	result, err := DecodeResult(row)
-	if err != nil {
-		return nil, err
-	}
-	return summarizeResult(result), nil
-}
-
-// summarizeResult returns an outcome with what the job's progress counts of result.
-func summarizeResult(result *jobpb.Result) *jobpb.Outcome {
+// SummarizeResult returns an outcome with what the job's progress counts of result.
+func SummarizeResult(result *jobpb.Result) *jobpb.Outcome {
 	outcome := &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, RemoteInput: result.RemoteInput, HasFiles: len(result.Files) > 0, IsReused: result.IsReused}
 	if result.Failure != nil {
 		outcome.Kind = jobpb.OutcomeKind_OUTCOME_KIND_FAILED

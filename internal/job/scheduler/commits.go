@@ -74,8 +74,8 @@ func (m *machine) failTask(t *task, failure *jobpb.Failure) {
 
 // acceptResult makes the result of a removed attempt the only candidate of its task.
 func (m *machine) acceptResult(a *attempt, outcome *jobpb.Outcome) {
-	a.node.finishedCount++
-	m.sampleCount++
+	a.node.finishedCount, a.node.declineBackoff = a.node.finishedCount+1, 0
+	m.sampleCount, m.lastResultAt = m.sampleCount+1, m.now
 	m.sampleSize += a.task.size
 	m.sampleDuration += time.Duration(outcome.DurationUs) * time.Microsecond
 	for len(a.task.attempts) > 0 {

@@ -24,7 +24,7 @@ func (r *runner) sendBatch(stage uint32, batch *commitBatch) {
 	batchCounter.Add(1)
 	defer r.timeline.recordShard("commit", int(batch.shard), time.Now(), len(batch.commits))
 	batch.prefetchResults()
-	if err := r.recordHostPrograms(); err != nil {
+	if err := r.persistHostPrograms(batch); err != nil {
 		r.stop(err)
 		return
 	}

@@ -90,6 +90,9 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 	if err != nil {
 		return err
 	}
+	if len(r.hostPrograms.listUnrecorded()) > 0 {
+		record.HostPrograms = r.hostPrograms.list()
+	}
 	record.PublicationSum = r.publisher.GetPublicationSum()
 	if record.Error, err = service.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err != nil {
 		return err

@@ -59,7 +59,7 @@ func (r *runner) prepareEnvironment(changes service.HostChanges) (*jobpb.Record,
 	}
 	for _, earlier := range []*jobpb.Record{reused, retried} {
 		if hasSameFiles(earlier) {
-			r.post(func() { r.compareHostPrograms(earlier.HostPrograms) })
+			r.postHostPrograms(earlier.HostPrograms)
 		}
 	}
 	return record, nil

@@ -1,10 +1,11 @@
 package scheduler
 
-// A job on the host accepts results only as long as each program has had one digest on all nodes. Those digests are in
-// its record before a result commits, for a successor and for the jobs that reuse it. See journal/host-programs.md.
+// A job on the host accepts results only as long as each program has had one digest on all nodes. A successor and the
+// jobs that reuse it need those digests, so each result carries the ones that the job's record still lacks. See journal/host-programs.md.
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -12,20 +13,25 @@ import (
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// maxRecordedProgramCount bounds a record. Further programs are compared only until the scheduler changes.
-const maxRecordedProgramCount = 1024
+const (
+	// maxRecordedProgramCount bounds a record. Further programs are compared only until the scheduler changes.
+	maxRecordedProgramCount = 1024
+	// A batch waits for the record if that lacks more than maxCarriedProgramCount programs.
+	maxCarriedProgramCount = 16
+)
 
 // hostProgramSet has the first version of each program.
 type hostProgramSet struct {
 	// byName belongs to the runner's loop, which also appends to programs.
 	byName   map[string]*jobpb.HostProgram
 	programs atomic.Pointer[[]*jobpb.HostProgram]
-	// mutex is held while programs are recorded, and guards recordedCount.
+	// mutex is held while programs are recorded.
 	mutex         sync.Mutex
-	recordedCount int
+	recordedCount atomic.Int64
 }
 
 func (s *hostProgramSet) list() []*jobpb.HostProgram {
@@ -33,6 +39,15 @@ func (s *hostProgramSet) list() []*jobpb.HostProgram {
 		return *programs
 	}
 	return nil
+}
+
+// listUnrecorded returns the programs that the record should have and may lack.
+func (s *hostProgramSet) listUnrecorded() []*jobpb.HostProgram {
+	if format.GetActive() < format.Version5 {
+		return nil
+	}
+	recordedCount := s.recordedCount.Load()
+	return s.list()[recordedCount:]
 }
 
 // add returns the failure of the job's unfinished tasks if a program has had another digest.
@@ -62,15 +77,49 @@ func (r *runner) compareHostPrograms(programs []*jobpb.HostProgram) {
 	}
 }
 
-// recordHostPrograms precedes each commit.
+// postHostPrograms takes those of a committed result, or of an earlier job.
+func (r *runner) postHostPrograms(programs []*jobpb.HostProgram) {
+	if len(programs) > 0 {
+		r.post(func() { r.compareHostPrograms(programs) })
+	}
+}
+
+// persistHostPrograms precedes each commit. It starts the write of the record, and adds what that lacks to the batch's results.
+func (r *runner) persistHostPrograms(batch *commitBatch) error {
+	programs := r.hostPrograms.listUnrecorded()
+	if len(programs) == 0 {
+		return nil
+	}
+	if len(programs) > maxCarriedProgramCount {
+		return r.recordHostPrograms()
+	}
+	go r.runGuarded(func() {
+		if err := r.recordHostPrograms(); err != nil {
+			r.stop(err)
+		}
+	})
+	bodySuffix, err := (&jobpb.Result{HostPrograms: programs}).MarshalVT()
+	for index := 0; index < len(batch.commits) && err == nil; index++ {
+		var result metadatapb.NewResult
+		if outcome := batch.commits[index].outcome; outcome != nil {
+			if err = result.UnmarshalVTUnsafe(outcome.Result); err == nil {
+				result.Body = slices.Concat(result.Body, bodySuffix)
+				outcome.Result, err = result.MarshalVT()
+			}
+		}
+	}
+	return err
+}
+
+// recordHostPrograms returns once the record has all programs.
 func (r *runner) recordHostPrograms() error {
 	set := &r.hostPrograms
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
-	programs := set.list()
-	if len(programs) == set.recordedCount || format.GetActive() < format.Version5 {
+	if len(set.listUnrecorded()) == 0 {
 		return nil
 	}
+	programs := set.list()
 	// That write waits for an absent site without an error.
 	ctx, cancel := context.WithCancel(r.ctx)
 	defer cancel()
@@ -83,7 +132,7 @@ func (r *runner) recordHostPrograms() error {
 	}()
 	_, err := r.updateRecord(func(record *jobpb.Record) { record.HostPrograms = programs })
 	if err == nil {
-		set.recordedCount = len(programs)
+		set.recordedCount.Store(int64(len(programs)))
 	}
 	return err
 }

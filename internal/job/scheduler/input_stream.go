@@ -55,6 +55,10 @@ func (s *inputStream) addPage(tasks []*jobpb.Task) (continues bool, err error) {
 			if err := s.reusable.Attach(rowKey, task); err != nil {
 				return false, err
 			}
+			if result := task.Reused.GetResult(); result != nil {
+				s.runner.postHostPrograms(result.HostPrograms)
+				result.HostPrograms = nil
+			}
 		}
 		s.listed = append(s.listed, newTask(newTaskSpec(task)))
 	}

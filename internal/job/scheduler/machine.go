@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// sessionTimeout is how long a request may stay unanswered. Agents answer at least every 500 ms.
+	// sessionTimeout is how long a node with an unanswered request may stay silent. Agents answer at least every 500 ms.
 	sessionTimeout = 2 * time.Second
 	// sessionIdleTimeout ends an unused session long before its agent forgets it.
 	sessionIdleTimeout = 5 * time.Second
@@ -93,6 +93,8 @@ type machine struct {
 	// The samples of the current stage give a task's expected duration.
 	sampleCount, sampleSize int64
 	sampleDuration          time.Duration
+	// lastResultAt is when the last result arrived.
+	lastResultAt time.Duration
 
 	waiting      string
 	waitingSince time.Duration
@@ -285,7 +287,7 @@ func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 		m.placeOnLargerNode(t, a.node)
 		return
 	case jobpb.OutcomeKind_OUTCOME_KIND_DECLINED:
-		a.node.declinedUntil = m.now + declineBackoff
+		m.handleDecline(a.node)
 	case jobpb.OutcomeKind_OUTCOME_KIND_UNREADABLE:
 		m.retryCount++
 		t.removeHolder(a.node)
@@ -400,7 +402,7 @@ func (m *machine) tick() {
 	for _, n := range m.nodes {
 		switch silence := m.now - n.lastContact; {
 		case n.outstandingCount > 0:
-			if silence > sessionTimeout {
+			if m.hasSessionTimedOut(n) {
 				m.failSession(n)
 			}
 		case n.isSuspended:

@@ -4,13 +4,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // runStalledJob returns the duration and the assignments of a job in which one of 100 nodes stalls after stallTime, or never if that is 0.
 func runStalledJob(t *testing.T, stallTime time.Duration, addTasks func(*simulation)) (duration time.Duration, assignmentCount int) {
 	s := newSimulation(t, 1, 100, 8)
-	s.windowPerSlot, s.taskDuration, s.tickInterval = 26, simulationStep, simulationStep
+	s.windowPerSlot, s.taskDuration, s.tickInterval = 26, simulationStep, endingTickInterval
 	addTasks(s)
 	if stallTime > 0 {
 		s.schedule(stallTime, func() { s.agents[0].isPaused = true })
@@ -29,13 +29,11 @@ func TestStalledNodeDoesNotDelayShortJob(t *testing.T) {
 			}
 		},
 	} {
-		expected, assignmentCount := runStalledJob(t, 0, addTasks)
-		t.Log(name, assignmentCount)
-		for stallTime := simulationStep; stallTime < expected; stallTime += 3 * simulationStep {
-			actual, assignmentCount := runStalledJob(t, stallTime, addTasks)
-			t.Log(name, stallTime, expected, actual, assignmentCount)
-			assert.LessOrEqual(t, actual, expected+150*time.Millisecond, "%s, stalled after %v", name, stallTime)
-			assert.Less(t, assignmentCount, 2*taskCount+taskCount/endingSampleFactor)
+		healthyDuration, healthyCount := runStalledJob(t, 0, addTasks)
+		for stallTime := simulationStep; stallTime < healthyDuration; stallTime += 3 * simulationStep {
+			duration, assignmentCount := runStalledJob(t, stallTime, addTasks)
+			require.LessOrEqual(t, duration, healthyDuration+100*time.Millisecond, "%s, stalled after %v", name, stallTime)
+			require.LessOrEqual(t, assignmentCount, healthyCount+taskCount/100, "only the stalled node's share may be assigned again")
 		}
 	}
 }

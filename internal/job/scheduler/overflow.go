@@ -14,7 +14,8 @@ const (
 	overflowMargin = time.Second
 	// assumedTransferRate, in bytes a second, is what one holder may spend on temporary copies.
 	assumedTransferRate = 100 << 20
-	declineBackoff      = 2 * time.Second
+	// The pause after a declined assignment doubles, since each of thousands of waiting jobs would otherwise keep asking.
+	minDeclineBackoff, maxDeclineBackoff = 2 * time.Second, 30 * time.Second
 	// Tasks below fullWindowTaskDuration fill a node's whole window, since one for each slot would leave it idle between reports.
 	fullWindowTaskDuration = 100 * time.Millisecond
 )
@@ -47,6 +48,13 @@ func (m *machine) reserveTransfer(holder, n *node, t *task, wait time.Duration) 
 
 func (m *machine) acceptsOverflow(n *node) bool {
 	return n.pendingCount == 0 && m.now >= n.declinedUntil && (n.isIdle() || m.hasShortTasks() && n.hasRoom())
+}
+
+func (m *machine) handleDecline(n *node) {
+	if m.now >= n.declinedUntil {
+		n.declineBackoff = min(max(minDeclineBackoff, 2*n.declineBackoff), maxDeclineBackoff)
+		n.declinedUntil = m.now + n.declineBackoff
+	}
 }
 
 func (m *machine) assignOverflow(t *task, n *node) {

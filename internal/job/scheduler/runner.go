@@ -27,8 +27,13 @@ import (
 const (
 	tickInterval = 100 * time.Millisecond
 	// shortTickInterval replaces it in a stage of short tasks, whose end would otherwise wait for ticks.
-	shortTickInterval  = 25 * time.Millisecond
+	shortTickInterval = 25 * time.Millisecond
+	// endingTickInterval does so at the end of that stage, when a node may be overdue.
 	endingTickInterval = 10 * time.Millisecond
+	// Both apply only within activeDuration of a result.
+	activeDuration = time.Second
+	// tickIntervalPerJob bounds the ticks of all waiting jobs of a scheduler.
+	tickIntervalPerJob = 250 * time.Microsecond
 	// maxClockStep bounds the machine's time across a pause of this process, so that
 	// sessions whose answers are waiting in socket buffers do not time out.
 	maxClockStep = 500 * time.Millisecond
@@ -44,6 +49,9 @@ type runner struct {
 	objects   *object.Service
 	quotas    *taskQuotas
 	memory    *memoryBudget
+	responses *responseCounters
+	// jobCount counts the runners of the scheduler.
+	jobCount  *atomic.Int64
 	publisher *publish.Publisher
 	timeline  *timeline
 	logger    *slog.Logger
@@ -98,6 +106,7 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 		claimed: make(chan struct{}), listed: make(chan struct{}), ended: make(chan struct{}), events: wait.NewQueue[func()](), outbox: wait.NewQueue[exchange](),
 	}
 	r.memory, r.paused = newMemoryBudget(), make(chan struct{})
+	r.responses, r.jobCount = new(responseCounters), new(atomic.Int64)
 	r.markListed, r.markPaused = sync.OnceFunc(func() { close(r.listed) }), sync.OnceFunc(func() { close(r.paused) })
 	r.ctx, r.stop = context.WithCancelCause(ctx)
 	r.publisher = publish.NewPublisher(objects, claim, r.retryTransient)
@@ -106,7 +115,7 @@ func newRunner(ctx context.Context, objects *object.Service, claim *jobpb.Record
 		r.totalInputCount = claim.Progress.GetInputCount()
 	}
 	r.compareHostPrograms(claim.HostPrograms)
-	r.hostPrograms.recordedCount = len(claim.HostPrograms)
+	r.hostPrograms.recordedCount.Store(int64(len(r.hostPrograms.list())))
 	if claim.CancelRequested {
 		r.cancelTasks()
 	}
@@ -183,6 +192,7 @@ func (r *runner) runLoop() {
 			if wait.IsClosed(changes) {
 				changes = r.refreshNodes()
 			}
+			r.observeHeartbeats()
 			r.machine.tick()
 			ticker.Reset(r.chooseTickInterval())
 		}
@@ -209,13 +219,14 @@ func (r *runner) runLoop() {
 }
 
 func (r *runner) chooseTickInterval() time.Duration {
-	switch {
-	case r.machine.isShortStageEnding():
+	m := r.machine
+	switch sinceResult := m.now - m.lastResultAt; {
+	case sinceResult < activeDuration && m.isShortStageEnding():
 		return endingTickInterval
-	case r.machine.hasShortTasks():
+	case sinceResult < activeDuration && m.hasShortTasks():
 		return shortTickInterval
 	}
-	return tickInterval
+	return min(max(tickInterval, time.Duration(r.jobCount.Load())*tickIntervalPerJob), maxClockStep)
 }
 
 // refreshNodes passes the storage nodes to the machine, and returns the signal of their next change.
@@ -280,7 +291,7 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 	}
 	// A session has its own timeout. The pings of its first request close a connection that has gone silent.
 	session, method := request.Session, exchangeWithoutPings
-	request.IntermediateQuota, request.Init = intermediateQuota, r.initResult.Load()
+	request.IntermediateQuota, request.Init, request.SharesHeartbeats = intermediateQuota, r.initResult.Load(), true
 	if request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota; sent.opensSession {
 		request.Plan, method = r.initial.Plan, job.ExchangeMethod
 	}
@@ -289,6 +300,8 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 	method.Start(transport, node, request, func(response *jobpb.ExchangeResponse, err error) {
 		if err != nil || !areResultsOfNode(response, node) {
 			response = nil
+		} else {
+			r.responses.getCounter(node).Add(1)
 		}
 		if rpc.GetCode(err) == rpc.Stale {
 			r.stop(errSuperseded)

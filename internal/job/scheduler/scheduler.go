@@ -4,7 +4,7 @@
 // sessions and the batches of results. Exactly-once does not depend on it, since a shard takes one result for each ordinal.
 //
 // Each job has a machine, which makes all decisions, and a runner, which does its I/O. A runner has a session
-// with each node that it uses. Within a session no message is resent: any error or 2 s of silence ends
+// with each node that it uses. Within a session no message is resent: any error, or 2 s without a response from the node, ends
 // it, and its attempts are placed again. Results return over the sessions, and the scheduler commits them.
 package scheduler
 
@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -87,8 +88,11 @@ type Scheduler struct {
 	// scanRequests starts a scan before scanInterval has passed.
 	scanRequests *wait.Queue[struct{}]
 
-	quotas *taskQuotas
-	memory *memoryBudget
+	quotas    *taskQuotas
+	memory    *memoryBudget
+	responses responseCounters
+	// jobCount is the length of runners.
+	jobCount atomic.Int64
 
 	mutex         sync.Mutex
 	runners       map[string]*runner
@@ -151,7 +155,8 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 	r.abortReason = s.interruptions[id].getAbortReason(id)
 	nodeCount := len(s.objects.Member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE))
 	r.machine.mayPack = s.bursts.recordClaim(time.Now(), nodeCount)
-	s.runners[id] = r
+	r.responses, r.jobCount, s.runners[id] = &s.responses, &s.jobCount, r
+	s.jobCount.Add(1)
 	s.group.Go(func() {
 		start := time.Now()
 		err := r.run()
@@ -170,6 +175,7 @@ func (s *Scheduler) ensureRunner(record *jobpb.Record, isAlive func(rpc.NodeID) 
 		}
 		s.mutex.Lock()
 		delete(s.runners, id)
+		s.jobCount.Add(-1)
 		s.mutex.Unlock()
 		if errors.Is(context.Cause(r.ctx), metadata.ErrJobRestored) {
 			s.scanRequests.Push(struct{}{})

@@ -96,9 +96,11 @@ func (r *runner) writeCheckpoints() error {
 	if err := r.waitFor(r.listed); err != nil {
 		return err
 	}
+	var previous *jobpb.Progress
 	for wait.Sleep(r.ctx, checkpointInterval) == nil {
 		progress, err := queryLoop(r, r.getProgress)
-		if err == nil {
+		if err == nil && !proto.Equal(progress, previous) {
+			previous = progress
 			_, err = r.updateRecord(func(record *jobpb.Record) {
 				cpuTime := record.Progress.GetCpuUs()
 				if progress.CpuUs-cpuTime > max(cpuTime/cpuCheckpointDivisor, minCPUCheckpoint.Microseconds()) {
@@ -215,9 +217,9 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 	var mutex wait.Mutex
 	scanResults := func() error {
 		return r.objects.Metadata.ScanResultsUnordered(r.ctx, r.initial.Plan.Id, stage, func(rows []*metadatapb.TaskResult) (err error) {
-			outcomes := make([]*jobpb.Outcome, len(rows))
+			results := make([]*jobpb.Result, len(rows))
 			for index, row := range rows {
-				if outcomes[index], err = jobresult.NewCommittedOutcome(row); err != nil {
+				if results[index], err = jobresult.DecodeResult(row); err != nil {
 					return err
 				}
 			}
@@ -225,9 +227,10 @@ func (r *runner) beginStage(stage uint32) (rowKeySet, error) {
 			defer mutex.Unlock()
 			var rowsWithFiles []*metadatapb.TaskResult
 			for index, row := range rows {
-				outcome := outcomes[index]
+				result := results[index]
+				outcome := jobresult.SummarizeResult(result)
+				r.postHostPrograms(result.HostPrograms)
 				if stage == 0 && r.initial.Plan.PieceSize > 0 && !row.Failed {
-					result, _ := jobresult.DecodeResult(row) // NewCommittedOutcome has decoded it.
 					hasOldSplitResult = hasOldSplitResult || result.FormatVersion < format.Version3
 				}
 				finished.addKey(row.Task)

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -96,6 +97,10 @@ type node struct {
 	lastContact      time.Duration
 	window           int
 	runningCount     int
+	// lastHeartbeat is when responseCount, the last value of responseCounter, has changed. The machine does not read the counter.
+	lastHeartbeat   time.Duration
+	responseCount   uint64
+	responseCounter *atomic.Uint64
 	// isSuspended is set from the failure of a session, or the report of a fault, until the node answers a probe without one.
 	isSuspended bool
 	isContacted bool
@@ -119,8 +124,8 @@ type node struct {
 	transfersEndAt time.Duration
 	// sharedCopyIDs are those of the node's last overflow assignments.
 	sharedCopyIDs []uint64
-	// declinedUntil ends the period without overflow assignments that follows a declined one.
-	declinedUntil time.Duration
+	// declinedUntil ends the period without overflow assignments that follows a declined one, and declineBackoff is its length.
+	declinedUntil, declineBackoff time.Duration
 	// retainedCount counts the session's results that the agent retains and that are not committed.
 	// settledAttempts are those that it may release, and travel with the next request.
 	retainedCount   int

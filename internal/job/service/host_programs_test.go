@@ -9,6 +9,8 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
+	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/testenv"
@@ -30,11 +32,28 @@ func (f gatedFixture) submitGatedJob() (id, scheduler string) {
 
 func TestJobFailsIfItsProgramIsUpdated(t *testing.T) {
 	t.Parallel()
+	testUpdatedProgram(t, false)
+}
+
+// A scheduler may die between the commit of a result and that of the record.
+func TestJobFailsIfOnlyAResultHasItsUpdatedProgram(t *testing.T) {
+	t.Parallel()
+	testUpdatedProgram(t, true)
+}
+
+func testUpdatedProgram(t *testing.T, erasesRecordedPrograms bool) {
 	f := newGatedFixture(t)
 	f.installTool("bin/aligner", "#!/bin/sh\necho 1\n")
 	id, scheduler := f.submitGatedJob()
-	require.NotEmpty(t, f.getRecord(id).HostPrograms)
-	// Only the record is left of the first version.
+	f.waitForStatus(id, func(*api.JobStatus) bool { return len(f.getRecord(id).HostPrograms) > 0 })
+	if erasesRecordedPrograms {
+		_, err := job.UpdateRecord(t.Context(), f.objects.Metadata, f.getRecord(id), func(record *jobpb.Record) error {
+			record.HostPrograms = nil
+			return nil
+		})
+		require.NoError(t, err)
+	}
+	// Only the metadata is left of the first version.
 	f.cluster.KillNode(scheduler)
 	f.useGateway(clustertest.West)
 	for _, name := range []string{"east-storage-1", "west-storage-1"} {
