@@ -188,8 +188,10 @@ func (c *packingComparison) runStep() {
 			newLookup(key), newListing(prefix), newListing(key[:len(key)-15]),
 			{Operation: &metadatapb.Query_ScanResults{ScanResults: &metadatapb.ScanResults{JobId: id, WithOutputs: true}}},
 			{Operation: &metadatapb.Query_ScanCopies{ScanCopies: 1}},
+			{Limit: 100, Operation: &metadatapb.Query_ScanTable{ScanTable: metadatapb.Table_TABLE_BLOBS}},
+			{Limit: 100, Operation: newListing("").Operation},
 			{Operation: &metadatapb.Query_ScanTable{ScanTable: metadatapb.Table_TABLE_BUCKETS}},
-		}[c.random.IntN(6)])
+		}[c.random.IntN(8)])
 	case choice < 68:
 		c.packing.restartMachine()
 		c.resetPacking()
@@ -249,10 +251,20 @@ func TestOnlyReadsOfPackedRowsNeedThem(t *testing.T) {
 	} {
 		w.runQuery(query)
 	}
-	require.Equal(t, 2, w.countStoredRows(tableObject))
+	require.Nil(t, w.sendMutation(newPut(w.lastSequence+1, "known")))
+	w.commitBatch()
+	for _, query := range []*metadatapb.Query{newListing(""), {Operation: &metadatapb.Query_ScanTable{ScanTable: metadatapb.Table_TABLE_BLOBS}}} {
+		query.Limit = 1
+		_, _, err := w.machine.RunQuery(t.Context(), w.database, query)
+		require.NoError(t, err, "the page ends before the outputs")
+		query.Limit = 3
+		_, _, err = w.machine.RunQuery(t.Context(), w.database, query)
+		require.ErrorAs(t, err, new(*PackedResultsError))
+	}
+	require.Equal(t, 3, w.countStoredRows(tableObject))
 	w.restartMachine()
 	require.NotNil(t, w.runQuery(newLookup(formatOutputKey(prefix, 100)))[0].Lookups[0].Object)
-	require.Equal(t, 102, w.countStoredRows(tableObject))
+	require.Equal(t, 103, w.countStoredRows(tableObject))
 	require.Zero(t, w.countStoredRows(tablePackedBatch))
 }
 

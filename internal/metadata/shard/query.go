@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"time"
@@ -143,15 +144,30 @@ func (q *queryRun) countRow(size int) {
 
 // scanPage visits one page of [lower, upper), from the query's cursor, and sets the answer's cursor.
 func (q *queryRun) scanPage(lower, upper []byte, visit func(key, value []byte)) {
-	q.answer.Cursor = q.scanRange(selectLaterKey(lower, q.query.Cursor), upper, func(key, value []byte) bool {
-		if q.isPageFull() {
-			return false
-		}
-		q.countRow(len(value))
-		q.addCost(ScannedRowCost)
-		visit(key, value)
-		return true
+	q.withPageIterator(selectLaterKey(lower, q.query.Cursor), upper, func(iterator *pebble.Iterator) (cursor []byte) {
+		return q.visitRows(iterator, func(key, value []byte) bool {
+			if q.isPageFull() {
+				return false
+			}
+			q.countRow(len(value))
+			q.addCost(ScannedRowCost)
+			visit(key, value)
+			return true
+		})
 	})
+}
+
+// withPageIterator sets the answer's cursor to the key at which readPage stops in [lower, upper), or nil.
+// Only the rows before that key must be unpacked.
+func (q *queryRun) withPageIterator(lower, upper []byte, readPage func(*pebble.Iterator) (cursor []byte)) {
+	if q.answer.Cursor = nil; bytes.Compare(lower, upper) >= 0 {
+		return
+	}
+	q.withUnpreparedIterator(lower, upper, func(iterator *pebble.Iterator) { q.answer.Cursor = readPage(iterator) })
+	if q.answer.Cursor != nil {
+		upper = q.answer.Cursor
+	}
+	q.prepareRead(lower, upper)
 }
 
 func (q *queryRun) scanPrefixPage(prefix []byte, visit func(key, value []byte)) {

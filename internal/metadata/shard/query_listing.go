@@ -24,12 +24,11 @@ func (q *queryRun) listObjects(request *metadatapb.ListObjects) {
 	}
 	prefix, lower, upper := computeListingBounds(request, q.query.Cursor)
 	delimiter := []byte(request.Delimiter)
-	q.withIterator(lower, upper, func(iterator *pebble.Iterator) {
+	q.withPageIterator(lower, upper, func(iterator *pebble.Iterator) (cursor []byte) {
 		for valid := iterator.First(); valid && q.err == nil; {
 			key := iterator.Key()
 			if q.isPageFull() {
-				q.answer.Cursor = bytes.Clone(key)
-				return
+				return bytes.Clone(key)
 			}
 			if offset := bytes.Index(key[len(prefix):], delimiter); len(delimiter) > 0 && offset >= 0 {
 				commonPrefix := key[:len(prefix)+offset+len(delimiter)]
@@ -42,13 +41,14 @@ func (q *queryRun) listObjects(request *metadatapb.ListObjects) {
 			}
 			object, err := metadatapb.DecodeListedObject(q.getIteratorValue(iterator))
 			if q.recordDecodeError(key, err); q.err != nil {
-				return
+				return nil
 			}
 			object.Key = string(key[numberKeySize:])
 			q.answer.Objects = append(q.answer.Objects, object)
 			q.countRow(len(key))
 			valid = iterator.Next()
 		}
+		return nil
 	})
 }
 

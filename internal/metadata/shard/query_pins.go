@@ -13,6 +13,9 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
+// maxInputBufferSize bounds one allocation for the inputs of a page.
+const maxInputBufferSize = 32 << 10
+
 func (q *queryRun) withPin(request *metadatapb.PinQuery, use func(*metadatapb.Pin)) {
 	pin := getRow[metadatapb.Pin](&q.rowReader, makeNameKey(tablePin, request.GetSnapshotId()))
 	if pin.GetIndex() == 0 || q.query.MinimumIndex != 0 && pin.Index != q.query.MinimumIndex {
@@ -112,12 +115,26 @@ func (q *queryRun) scanPin(pin *metadatapb.Pin) {
 		if scan.isHidden {
 			q.answer.HiddenCount++
 		} else if pinned != nil {
-			encoded, err := pinned.StripForTask().MarshalVT()
-			q.recordError(err)
+			encoded := scan.encodeInput(pinned)
 			q.answer.EncodedPinned = append(q.answer.EncodedPinned, encoded)
 			q.countRow(len(encoded))
 		}
 	})
+}
+
+// encodeInput returns the encoding of the visited entry as StripForTask leaves it.
+func (s *pinScan) encodeInput(pinned *metadatapb.PinnedObject) []byte {
+	if pinned.Object != &s.current.Indexes {
+		encoded, err := pinned.StripForTask().MarshalVT()
+		s.recordError(err)
+		return encoded
+	}
+	if size := s.current.MeasurePinned(pinned); cap(s.inputBuffer) < size {
+		s.inputBuffer = make([]byte, 0, max(size, min(s.pageSize, maxInputBufferSize)))
+	}
+	encoded := s.current.AppendPinned(s.inputBuffer, pinned)
+	s.inputBuffer = encoded[len(encoded):]
+	return slices.Clip(encoded)
 }
 
 // scanWriters answers with one selected object under prefix, a prefix of tableObject, for each job that wrote any in the page.
@@ -183,16 +200,18 @@ type pinScan struct {
 	pin           *metadatapb.Pin
 	ranges        []selectorRange
 	withNamedKeys bool
-	// withAttributes selects the slower decoder, which keeps all fields.
+	// withAttributes decodes each current version. Otherwise an entry's Object may be current.Indexes.
 	withAttributes bool
 
 	objects, superseded, retained, named *pebble.Iterator
 	// supersededKey is the key in tableObject at which superseded is, or nil.
 	supersededKey []byte
 
+	// inputBuffer is empty, and its capacity takes the next encoded inputs.
+	inputBuffer []byte
+
 	// These hold the entry that is being visited.
-	row     []byte
-	decoder metadatapb.InputDecoder
+	current metadatapb.StrippedObject
 	entry   metadatapb.PinnedObject
 	// isHidden is set for an object that is not in the snapshot only because of a leading dot.
 	isHidden bool
@@ -336,11 +355,10 @@ func (s *pinScan) consumeNamedKey(key []byte) (position uint32, isNamed bool) {
 
 // decodeCurrent decodes the row at which the iterator of the current objects is.
 func (s *pinScan) decodeCurrent(key []byte) *metadatapb.Object {
-	if s.withAttributes {
+	// The size tells a directory marker from an input.
+	if s.withAttributes || key[len(key)-1] == '/' {
 		return decodeRow[metadatapb.Object](&s.rowReader, key, s.getIteratorValue(s.objects))
 	}
-	s.row = append(s.row[:0], s.getIteratorValue(s.objects)...)
-	current, err := s.decoder.DecodeObject(s.row)
-	s.recordDecodeError(key, err)
-	return current
+	s.recordDecodeError(key, s.current.SetObject(s.getIteratorValue(s.objects)))
+	return &s.current.Indexes
 }

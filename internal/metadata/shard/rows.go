@@ -148,16 +148,19 @@ func (r *rowReader) withUnpreparedIterator(lower, upper []byte, use func(*pebble
 // scanRange visits the rows in [lower, upper) until visit returns false, and then returns
 // the key of that last row. key and value are valid during the visit only.
 func (r *rowReader) scanRange(lower, upper []byte, visit func(key, value []byte) bool) (stopKey []byte) {
-	r.withIterator(lower, upper, func(iterator *pebble.Iterator) {
-		// Next would step through every version of a row that each command rewrites; NextPrefix seeks past them.
-		for valid := iterator.First(); valid && r.err == nil; valid = iterator.NextPrefix() {
-			if !visit(iterator.Key(), r.getIteratorValue(iterator)) {
-				stopKey = bytes.Clone(iterator.Key())
-				return
-			}
-		}
-	})
+	r.withIterator(lower, upper, func(iterator *pebble.Iterator) { stopKey = r.visitRows(iterator, visit) })
 	return stopKey
+}
+
+// visitRows is scanRange for the bounds of iterator.
+func (r *rowReader) visitRows(iterator *pebble.Iterator, visit func(key, value []byte) bool) (stopKey []byte) {
+	// Next would step through every version of a row that each command rewrites; NextPrefix seeks past them.
+	for valid := iterator.First(); valid && r.err == nil; valid = iterator.NextPrefix() {
+		if !visit(iterator.Key(), r.getIteratorValue(iterator)) {
+			return bytes.Clone(iterator.Key())
+		}
+	}
+	return nil
 }
 
 func (r *rowReader) getIteratorValue(iterator *pebble.Iterator) []byte {
