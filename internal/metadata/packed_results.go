@@ -21,6 +21,9 @@ const (
 	unpackDelay = 2 * time.Second
 	// unpackIdleRatio is the time for which a host's unpacking in the background is idle, relative to its work.
 	unpackIdleRatio = 3
+	// A replica whose room for packed batches is nearly full neither waits nor pauses, because its applier would otherwise
+	// write the rows at a higher cost, and ahead of users' writes. It checks that at this interval.
+	unpackCheckInterval = unpackDelay / 8
 )
 
 // unpackResults unpacks the batches that no query or command has needed.
@@ -31,7 +34,11 @@ func (s *Server) unpackResults(ctx context.Context, local *replica) {
 			return
 		case <-local.machine.BatchPacked:
 		}
-		for len(local.machine.ListPackedPhases()) > 0 && wait.Sleep(ctx, unpackDelay) == nil {
+		for delay := unpackCheckInterval; len(local.machine.ListPackedPhases()) > 0 && wait.Sleep(ctx, unpackCheckInterval) == nil; delay += unpackCheckInterval {
+			if delay < unpackDelay && !local.machine.IsPackingNearlyFull() {
+				continue
+			}
+			delay = 0
 			for _, phase := range local.machine.ListPackedPhases() {
 				if err := s.unpackInBackground(ctx, local, phase); err != nil {
 					s.logger.Debug("unpacking results failed", "error", err)
@@ -60,7 +67,7 @@ func (r *replica) unpackRun(ctx context.Context, phase shard.PackedPhaseID, run 
 			defer func() { duration = time.Since(start) }()
 			return step(database)
 		})
-		if err == nil && idleRatio > 0 {
+		if err == nil && idleRatio > 0 && !r.machine.IsPackingNearlyFull() {
 			return wait.Sleep(ctx, idleRatio*duration)
 		}
 		return err

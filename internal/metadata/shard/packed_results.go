@@ -108,6 +108,15 @@ func measurePackedSize(batch *metadatapb.ResultBatch) (size int) {
 	return size
 }
 
+func sumPackedSizes(phases []packedPhase) (size int) {
+	for _, phase := range phases {
+		for _, packed := range phase.batches {
+			size += packed.size
+		}
+	}
+	return size
+}
+
 // publishBatches follows each commit of the applier's batch.
 func (t *packedTable) publishBatches() {
 	t.lastCommittedNumber.Store(t.lastNumber)
@@ -137,14 +146,9 @@ func (m *Machine) mayPackBatch(batch *metadatapb.ResultBatch) bool {
 		!m.HasVersion(format.Version5) || m.packed.suspensionCount.Load() > 0 {
 		return false
 	}
-	phases, size := *m.packed.phases.Load(), measurePackedSize(batch)
-	for _, phase := range phases {
-		for _, packed := range phase.batches {
-			size += packed.size
-		}
-	}
+	phases := *m.packed.phases.Load()
 	index := findPhase(phases, makeResultKey(batch.JobId, batch.Phase, nil))
-	return size <= maxPackedSize &&
+	return sumPackedSizes(phases)+measurePackedSize(batch) <= maxPackedSize &&
 		(index < 0 && len(phases) < maxPackedPhaseCount || index >= 0 && bytes.Equal(phases[index].outputPrefix, makeOutputPrefix(batch)))
 }
 
@@ -282,4 +286,10 @@ func (m *Machine) ListPackedPhases() (ids []PackedPhaseID) {
 		ids = append(ids, PackedPhaseID(phase.resultPrefix))
 	}
 	return ids
+}
+
+// IsPackingNearlyFull reports whether two thirds of the room for packed batches are taken. It is safe for concurrent use.
+func (m *Machine) IsPackingNearlyFull() bool {
+	phases := *m.packed.phases.Load()
+	return 3*len(phases) >= 2*maxPackedPhaseCount || 3*sumPackedSizes(phases) >= 2*maxPackedSize
 }

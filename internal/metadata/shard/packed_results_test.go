@@ -274,6 +274,7 @@ func TestPackedResultsAreBounded(t *testing.T) {
 	for index := range maxBatchCount + 2 {
 		require.Nil(t, w.sendMutation(newBatch(listNumbers(1+index*MaxBatchResultCount, MaxBatchResultCount)...)))
 	}
+	require.True(t, w.machine.IsPackingNearlyFull())
 	require.Equal(t, maxBatchCount, w.countStoredRows(tablePackedBatch))
 	require.Equal(t, 1+2*MaxBatchResultCount, w.countStoredRows(tableObject))
 }
