@@ -18,7 +18,7 @@ Only the last was built. The others were rejected on paper, for these reasons.
 
 ## Design
 
-- The window has no limit until a write takes over 1 s. It then becomes what the path has carried in 1 s, and at least 1 MiB. Quicker writes widen it by up to their size. A write waits for 1 s, and then gets `SlowDown`.
+- The window has no limit until a write takes over 1 s. It then becomes what the path has carried in 1 s, and at least 1 MiB. Quicker writes widen it by up to their size. A write waits [for up to 7 s](#bursts), and then gets `SlowDown`.
 - A hedge costs a token for each 32 KiB. The first hedge of a node that has answered nothing for half the hedge delay is free, unless the window has seen congestion within 5 s.
 - The transport drops any request whose timeout has passed in its queue. That covers the backlog from before the window has a limit.
 
@@ -38,4 +38,28 @@ The 84% are free hedges, while the estimate of the usual latency still rises fro
 
 **Not measured:** K24, whose scripts need 20 idle cores, and the peak write rate. A write takes two more mutexes.
 A path whose latency exceeds 1 s at any load leaves each writer 1 MiB at a time.
-On starved CPUs, a model tester's bursts of 128 PUTs of 1 MiB had 15 to 106 refused, and those of 64 none. Version 4 took such a burst in 8 s, in one run.
+
+## Bursts
+
+The wait was 1 s at first. On starved CPUs, a model tester's bursts of 128 PUTs of 1 MiB then had 15 to 106 refused, where version 4 took such a burst in 8 s.
+A fixed number of clients is served best by a long queue, and an open loop above the path's rate by a short one.
+
+| Option | Verdict |
+| --- | --- |
+| Always wait 7 s | Rejected: an overload leaves a queue of 7 s, which takes 11 s to drain at 35% load |
+| Wait 7 s, newest first behind a backlog | Rejected: it starves some of a fixed number of clients, and the link stays full for 7 s after an overload |
+| Wait 1 s once the queue has not been empty for 7 s | Rejected: the queue of a fixed number of clients is never empty |
+| **Wait 1 s once a wait has timed out, or the queue exceeds its peak of the first 7 s** | Chosen. A fixed number of clients causes neither, unless their turn takes over 7 s |
+
+A local cluster on two cores of a loaded machine, and `bench write --size 1048576 --rate 0 --concurrency 128 --no-retries --duration 5s`, alternating:
+
+| Build | `SlowDown` | Other errors | Confirmed |
+| --- | --- | --- | --- |
+| Version 4 | 0, 0, 0 | 0, 0, 32 of the network | 387, 202, 222 |
+| A wait of 1 s | 17, 53, 100 | 0, 0, 0 | 446, 418, 281 |
+| Now | 0, 0, 0 | 0, 0, 72 of the network | 367, 192, 198 |
+
+The network's errors were not examined. The short wait confirmed more writes in that time; why was not examined either.
+
+**Cost.** On the 8 MB/s link at 120%, the slowest writes take up to 5.4 s in the first 8 s, instead of 3.4 s. Then they take 2.5 s as before, and 2 s after the overload 0.4 s, in both builds.
+They confirmed 95 and 88% of the link's rate (one run each, side by side). A run that shared its cores with a build confirmed 64%. An overload that ends within 7 s can leave a queue of 7 s.

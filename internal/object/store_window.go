@@ -2,7 +2,7 @@ package object
 
 // Small writes beyond the rate of a link or of the disks would queue there until all of them time out. So a writer
 // limits the bytes that it is storing to what the path carries in targetStoreLatency. The excess waits here, where it
-// costs nothing, and is then refused. See journal/narrow-link.md.
+// costs nothing. A burst may wait for most of a request's time, and an overload is refused early. See journal/narrow-link.md.
 
 import (
 	"container/list"
@@ -17,8 +17,10 @@ import (
 
 const (
 	targetStoreLatency = time.Second
-	maxWindowWait      = time.Second
-	minWindowBytes     = blob.MaxSmallSize
+	// A write waits for up to maxBurstWait, or for maxOverloadWait during an overload.
+	maxBurstWait    = RequestTimeout - targetStoreLatency
+	maxOverloadWait = time.Second
+	minWindowBytes  = blob.MaxSmallSize
 	// The path counts as congested for congestionDuration after a write that exceeded targetStoreLatency or was refused.
 	congestionDuration = 5 * time.Second
 )
@@ -33,7 +35,13 @@ type storeWindow struct {
 	limitBytes, reservedBytes int64
 	congestionEnd             time.Time
 	// waiters holds elements of type *windowWaiter, oldest first.
-	waiters list.List
+	waiters      list.List
+	waitingBytes int64
+	// The remaining fields are reset when waiters becomes non-empty. burstBytes is the peak of waitingBytes until burstEnd.
+	burstEnd   time.Time
+	burstBytes int64
+	// isOverloaded is set once a wait has timed out, or the queue has grown after burstEnd. A fixed number of clients cannot cause the latter.
+	isOverloaded bool
 }
 
 type windowWaiter struct {
@@ -52,28 +60,50 @@ func (w *storeWindow) reserveBytes(ctx context.Context, size int64) (backlogByte
 		w.reservedBytes += size
 		return w.reservedBytes, nil
 	}
-	admitted := make(chan int64, 1)
-	element := w.waiters.PushBack(&windowWaiter{size, admitted})
-	w.mutex.Unlock()
-	select {
-	case backlogBytes = <-admitted:
-		admitted <- backlogBytes
-	case <-time.After(maxWindowWait):
-	case <-ctx.Done():
+	start, admitted := time.Now(), make(chan int64, 1)
+	element := w.addWaiter(&windowWaiter{size, admitted}, start)
+	for isExpired := false; !isExpired; {
+		w.mutex.Unlock()
+		select {
+		case backlogBytes = <-admitted:
+			admitted <- backlogBytes
+		case <-time.After(maxOverloadWait):
+		case <-ctx.Done():
+		}
+		if w.mutex.Lock(); len(admitted) > 0 {
+			return <-admitted, nil
+		}
+		w.isOverloaded = w.isOverloaded || time.Since(start) >= maxBurstWait
+		isExpired = w.isOverloaded || ctx.Err() != nil
 	}
-	if w.mutex.Lock(); len(admitted) > 0 {
-		return <-admitted, nil
-	}
-	w.waiters.Remove(element)
+	w.removeWaiter(element)
 	w.congestionEnd = time.Now().Add(congestionDuration)
 	return 0, rpc.Errorf(rpc.Overloaded, "%w: %d bytes are being stored, and %d writes wait", ErrCongested, w.reservedBytes, w.waiters.Len())
+}
+
+func (w *storeWindow) addWaiter(waiter *windowWaiter, now time.Time) *list.Element {
+	if w.waiters.Len() == 0 {
+		w.burstEnd, w.burstBytes, w.isOverloaded = now.Add(maxBurstWait), 0, false
+	}
+	if w.waitingBytes += waiter.size; now.Before(w.burstEnd) {
+		w.burstBytes = max(w.burstBytes, w.waitingBytes)
+	} else if w.waitingBytes > w.burstBytes+w.limitBytes {
+		w.isOverloaded = true
+	}
+	return w.waiters.PushBack(waiter)
+}
+
+func (w *storeWindow) removeWaiter(element *list.Element) *windowWaiter {
+	waiter := w.waiters.Remove(element).(*windowWaiter)
+	w.waitingBytes -= waiter.size
+	return waiter
 }
 
 func (w *storeWindow) releaseBytes(size int64) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for w.reservedBytes -= size; w.waiters.Len() > 0 && w.hasRoom(); {
-		waiter := w.waiters.Remove(w.waiters.Front()).(*windowWaiter)
+		waiter := w.removeWaiter(w.waiters.Front())
 		w.reservedBytes += waiter.size
 		waiter.admitted <- w.reservedBytes
 	}

@@ -8,6 +8,6 @@
 
 **Fix.** A window, a budget and a timeout in the send queue: see [the design](../narrow-link.md).
 
-**Cost.** Once small writes take over 1 s, the excess gets `SlowDown` instead of waiting for up to 8 s.
+**Cost.** Once an overload has lasted 7 s, the excess gets `SlowDown` after 1 s instead of waiting for up to 8 s.
 
 **Test.** `TestWritesBeyondLinkRateAreRefusedAsOverload`, `TestStoreWindowFollowsRate`, `TestOnlyFirstHedgeOfSilentNodeIsFree`, `TestExpiredRequestsAreNotSent`, and the soak's `narrow-link`.
