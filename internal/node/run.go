@@ -55,6 +55,9 @@ func Run(ctx context.Context, config Config) error {
 	defer cancel()
 	go n.logJoinProgress(ctx)
 	go n.watchOpenFiles(ctx)
+	if config.hasOnlyRole(clusterpb.Role_ROLE_GATEWAY) && os.Getenv("GOMAXPROCS") == "" && coreCount > minProcessorCount {
+		go adjustProcessorCount(ctx, coreCount)
+	}
 	// A storage node dates nothing that users see, and there are too many to ask the replicas.
 	if slices.ContainsFunc(config.Roles, func(role clusterpb.Role) bool { return role != clusterpb.Role_ROLE_STORAGE }) {
 		go maintenance.FollowClocks(ctx, n.Member, n.logger)
@@ -83,6 +86,8 @@ func Run(ctx context.Context, config Config) error {
 	return errors.Join(err, n.Close())
 }
 
+func (c *Config) hasOnlyRole(role clusterpb.Role) bool { return len(c.Roles) == 1 && c.hasRole(role) }
+
 func (c *Config) countSyncingRoles() (count int) {
 	for _, role := range []clusterpb.Role{clusterpb.Role_ROLE_METADATA, clusterpb.Role_ROLE_STORAGE} {
 		if c.hasRole(role) {
@@ -97,14 +102,19 @@ func configureGarbageCollector(config Config) []byte {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	debug.SetGCPercent(garbageCollectionPercent)
-	if len(config.Roles) == 1 && config.hasRole(clusterpb.Role_ROLE_SCHEDULER) {
-		debug.SetGCPercent(schedulerGarbageCollectionPercent)
+	percent, paddingBytes := garbageCollectionPercent, serverHeapPaddingBytes
+	if config.hasOnlyRole(clusterpb.Role_ROLE_SCHEDULER) {
+		percent = schedulerGarbageCollectionPercent
 	}
-	if len(config.Roles) == 1 && config.hasRole(clusterpb.Role_ROLE_STORAGE) {
-		return make([]byte, storageHeapPaddingBytes)
+	if config.hasOnlyRole(clusterpb.Role_ROLE_STORAGE) {
+		paddingBytes = storageHeapPaddingBytes
 	}
-	return make([]byte, serverHeapPaddingBytes)
+	// The runtime clears, and so touches, an allocation that overlaps freed memory. Without a collection there is none.
+	debug.SetGCPercent(-1)
+	defer debug.SetGCPercent(percent)
+	padding := make([]byte, paddingBytes)
+	requestHugePages(config)
+	return padding
 }
 
 func (n *Node) logJoinProgress(ctx context.Context) {
