@@ -102,6 +102,11 @@ func (b *batcher[Item, Response]) enqueueItem(item Item, size int) (current *bat
 
 func (b *batcher[Item, Response]) waitForBatch(ctx context.Context, current *batch[Item, Response]) (response Response, err error) {
 	select {
+	case <-current.done: // A staged write has waited already, and ctx.Done may have to allocate.
+		return current.response, current.err
+	default:
+	}
+	select {
 	case <-current.done:
 		return current.response, current.err
 	case <-ctx.Done():

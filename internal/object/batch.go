@@ -141,6 +141,9 @@ func (b *copyBatch) addCopy(small *blobpb.SmallCopy, outcomes chan<- copyOutcome
 	b.content.data = append(b.content.data, small.Data...)
 	small.Data = b.content.data[start:]
 	b.copies, b.outcomes = append(b.copies, small), append(b.outcomes, outcomes)
+	if b.chain != nil {
+		b.chain.waitingCount.Add(1)
+	}
 }
 
 // openBatch returns nil if placement fails. The caller holds the batcher's mutex.

@@ -35,6 +35,8 @@ type copyChain struct {
 	interrupted   chan struct{}
 	interruptOnce sync.Once
 	timer         *time.Timer
+	// waitingCount counts the writes that have not passed waitForEnd, and so may rely on timer.
+	waitingCount atomic.Int32
 }
 
 // canChainCopies is false on a storage node, whose certificate permits no resolution,
@@ -74,7 +76,6 @@ func (c *copyChain) getIncarnation(node rpc.NodeID) uint64 {
 }
 
 func (c *copyChain) recordEnd(isAttested bool) {
-	c.timer.Stop()
 	c.isAttested, c.endTime = isAttested, time.Now()
 	if close(c.ended); !isAttested {
 		c.interruptWaiters()
@@ -83,16 +84,32 @@ func (c *copyChain) recordEnd(isAttested bool) {
 
 func (c *copyChain) interruptWaiters() { c.interruptOnce.Do(func() { close(c.interrupted) }) }
 
-// getStoreTime returns the time at which the chain succeeded, or else the current time. c may be nil.
-func (c *copyChain) getStoreTime() time.Time {
-	if c != nil {
+func (c *copyChain) hasSucceeded() bool {
+	select {
+	case <-c.ended:
+		return c.isAttested
+	default:
+		return false
+	}
+}
+
+// waitForEnd also returns at an interruption. Each write calls it at most once.
+func (c *copyChain) waitForEnd() {
+	if !c.hasSucceeded() {
 		select {
 		case <-c.ended:
-			if c.isAttested {
-				return c.endTime
-			}
-		default:
+		case <-c.interrupted:
 		}
+	}
+	if c.waitingCount.Add(-1) == 0 && c.hasSucceeded() {
+		c.timer.Stop()
+	}
+}
+
+// getStoreTime returns the time at which the chain succeeded, or else the current time. c may be nil.
+func (c *copyChain) getStoreTime() time.Time {
+	if c != nil && c.hasSucceeded() {
+		return c.endTime
 	}
 	return time.Now()
 }

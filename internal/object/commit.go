@@ -29,8 +29,8 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(w.ctx, getStepTimeout(w.ctx))
-	defer cancel()
+	ctx := newLazyStepTimeout(w.ctx)
+	defer ctx.cancel()
 	if w.stored == nil {
 		if w.stored, err = w.copies.storeSmall(ctx, w.current.data, digest.Checksum, w.preferred, w.staged); err != nil {
 			return err

@@ -96,7 +96,7 @@ func (s *smallStore) storeCopies(ctx context.Context, preferred []rpc.NodeID, st
 		s.startFirstCopies(preferred, staged != nil && s.service.canChainCopies())
 	}
 	staged.start(ctx, s.chain)
-	staged.waitForRecord(ctx)
+	staged.waitForReplies()
 	firstNodes := s.attempted
 	for {
 		if len(s.inFlight) == 0 && s.placementErr != nil {
@@ -105,6 +105,10 @@ func (s *smallStore) storeCopies(ctx context.Context, preferred []rpc.NodeID, st
 			}
 		}
 		var hedge <-chan time.Time
+		var cancelled <-chan struct{}
+		if len(s.outcomes) == 0 || s.nodeErr != nil {
+			cancelled = ctx.Done()
+		}
 		if len(s.outcomes) == 0 {
 			hedge = time.After(time.Until(hedgeTime))
 		}
@@ -132,7 +136,7 @@ func (s *smallStore) storeCopies(ctx context.Context, preferred []rpc.NodeID, st
 			}
 			s.excluded = append(s.excluded, s.inFlight...)
 			s.startCopies(nil)
-		case <-ctx.Done():
+		case <-cancelled:
 			return nil, s.getError()
 		}
 		if stored := s.getCompleteBlob(int64(len(s.data)), s.checksum); stored != nil {

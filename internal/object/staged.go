@@ -42,16 +42,17 @@ func (s *stagedWrite) start(ctx context.Context, chain *copyChain) {
 		w.newObject(proposed, s.attributes), incarnations)
 }
 
-// waitForRecord returns once the staged record has its reply, or a copy has failed or is slow. The reply normally
-// arrives last, so the write's goroutine wakes once and not for each copy.
-func (s *stagedWrite) waitForRecord(ctx context.Context) {
-	if s != nil && s.put != nil {
-		select {
-		case <-s.put.WatchReply():
-		case <-s.chain.interrupted:
-		case <-ctx.Done():
-		}
+// waitForReplies returns once the staged record has its reply and the chain has ended, or the chain is interrupted.
+// So the write's goroutine wakes at most twice, and not for each copy. The chain's timer bounds the wait.
+func (s *stagedWrite) waitForReplies() {
+	if s == nil || s.put == nil {
+		return
 	}
+	select {
+	case <-s.put.WatchReply():
+	case <-s.chain.interrupted:
+	}
+	s.chain.waitForEnd()
 }
 
 // forgetEndedIncarnation keeps a write from being staged on an incarnation that heartbeats show to have ended. The
@@ -113,10 +114,8 @@ func (s *stagedWrite) confirm(ctx context.Context) (confirmed bool, err error) {
 
 // waitForAttestation reports whether the chain has succeeded within the hedge delay.
 func (s *stagedWrite) waitForAttestation() bool {
-	select {
-	case <-s.chain.ended: // The record is normally slower, so most writes need no timer.
-		return s.chain.isAttested
-	default:
+	if s.chain.hasSucceeded() {
+		return true
 	}
 	select {
 	case <-s.chain.ended:

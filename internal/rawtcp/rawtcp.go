@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 	"unsafe"
 
@@ -19,14 +20,52 @@ import (
 // connection leaves deadlines, waiting and closing to the runtime's poller.
 type connection struct {
 	*net.TCPConn
-	raw syscall.RawConn
+	raw              syscall.RawConn
+	reading, writing transfer
+}
+
+// transfer holds the arguments and results of one direction's callback, so that a call allocates no closure.
+type transfer struct {
+	mutex    sync.Mutex
+	callback func(descriptor uintptr) (isDone bool)
+	buffer   []byte
+	count    int
+	errno    syscall.Errno
+	// mayWait is false if a write ends when the socket is full.
+	mayWait bool
+}
+
+// run passes callback to poll, which is a method of syscall.RawConn.
+func (t *transfer) run(poll func(func(uintptr) bool) error, buffer []byte, mayWait bool) (count int, errno syscall.Errno, pollErr error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.buffer, t.count, t.errno, t.mayWait = buffer, 0, 0, mayWait
+	pollErr = poll(t.callback)
+	t.buffer = nil
+	return t.count, t.errno, pollErr
+}
+
+func (t *transfer) readBytes(descriptor uintptr) (isDone bool) {
+	t.count, t.errno = transferBytes(syscall.SYS_READ, descriptor, t.buffer)
+	return t.errno != syscall.EAGAIN
+}
+
+func (t *transfer) writeBytes(descriptor uintptr) (isDone bool) {
+	for t.errno = 0; t.count < len(t.buffer) && t.errno == 0; {
+		var count int
+		count, t.errno = transferBytes(syscall.SYS_WRITE, descriptor, t.buffer[t.count:])
+		t.count += count
+	}
+	return t.errno != syscall.EAGAIN || !t.mayWait
 }
 
 // Wrap returns any connection but a TCP one unchanged.
 func Wrap(plain net.Conn) net.Conn {
 	if tcp, isTCP := plain.(*net.TCPConn); isTCP {
 		if raw, err := tcp.SyscallConn(); err == nil {
-			return &connection{tcp, raw}
+			c := &connection{TCPConn: tcp, raw: raw}
+			c.reading.callback, c.writing.callback = c.reading.readBytes, c.writing.writeBytes
+			return c
 		}
 	}
 	return plain
@@ -59,12 +98,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return c.TCPConn.Read(buffer)
 	}
-	var count int
-	var errno syscall.Errno
-	pollErr := c.raw.Read(func(descriptor uintptr) bool {
-		count, errno = transferBytes(syscall.SYS_READ, descriptor, buffer)
-		return errno != syscall.EAGAIN
-	})
+	count, errno, pollErr := c.reading.run(c.raw.Read, buffer, true)
 	err := c.describeError("read", pollErr, errno)
 	if err == nil && count == 0 {
 		return 0, io.EOF
@@ -73,25 +107,13 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) Write(buffer []byte) (int, error) {
-	var total int
-	var errno syscall.Errno
-	pollErr := c.raw.Write(func(descriptor uintptr) bool {
-		for errno = 0; total < len(buffer) && errno == 0; {
-			var count int
-			count, errno = transferBytes(syscall.SYS_WRITE, descriptor, buffer[total:])
-			total += count
-		}
-		return errno != syscall.EAGAIN
-	})
-	return total, c.describeError("write", pollErr, errno)
+	count, errno, pollErr := c.writing.run(c.raw.Write, buffer, true)
+	return count, c.describeError("write", pollErr, errno)
 }
 
-// TryWrite writes as much of buffer as the socket takes at once. After an error that is nothing, and the next Write reports it.
+// TryWrite writes as much of buffer as the socket takes at once. The next Write reports an error.
 func (c *connection) TryWrite(buffer []byte) (count int) {
-	_ = c.raw.Write(func(descriptor uintptr) bool {
-		count, _ = transferBytes(syscall.SYS_WRITE, descriptor, buffer)
-		return true
-	})
+	count, _, _ = c.writing.run(c.raw.Write, buffer, false)
 	return count
 }
 
