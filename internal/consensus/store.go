@@ -322,7 +322,10 @@ func (s *store) view(minimumIndex uint64, view func(*pebble.DB) error) error {
 
 // flush makes the entries up to appliedIndex durable in the database.
 func (s *store) flush() error {
-	s.mutex.RLock()
+	// A replacement waits for compactions, and a goroutine in RLock would stop the simulation's clock meanwhile.
+	for !s.mutex.TryRLock() {
+		time.Sleep(tickInterval)
+	}
 	defer s.mutex.RUnlock()
 	if s.database == nil {
 		return nil
