@@ -2262,7 +2262,9 @@ type FileBatch struct {
 	// release_files: the staged objects are deleted too.
 	DeletesStagedObjects bool `protobuf:"varint,9,opt,name=deletes_staged_objects,json=deletesStagedObjects,proto3" json:"deletes_staged_objects,omitempty"`
 	// The latest report of each writer of the files' blobs.
-	Writers       []*WriterReport `protobuf:"bytes,10,rep,name=writers,proto3" json:"writers,omitempty"`
+	Writers []*WriterReport `protobuf:"bytes,10,rep,name=writers,proto3" json:"writers,omitempty"`
+	// Only in the summary of a compressed link_files, which has no files: the start of all their keys.
+	KeyPrefix     []byte `protobuf:"bytes,11,opt,name=key_prefix,json=keyPrefix,proto3" json:"key_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2363,6 +2365,13 @@ func (x *FileBatch) GetDeletesStagedObjects() bool {
 func (x *FileBatch) GetWriters() []*WriterReport {
 	if x != nil {
 		return x.Writers
+	}
+	return nil
+}
+
+func (x *FileBatch) GetKeyPrefix() []byte {
+	if x != nil {
+		return x.KeyPrefix
 	}
 	return nil
 }
@@ -4010,7 +4019,7 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\bprogress\x18\t \x01(\v2\x19.mobula.metadata.ProgressR\bprogress\x12\x12\n" +
 	"\x04node\x18\n" +
 	" \x01(\aR\x04node\x12'\n" +
-	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"\xf4\x02\n" +
+	"\x0fplacement_epoch\x18\v \x01(\x04R\x0eplacementEpoch\"\x93\x03\n" +
 	"\tFileBatch\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\rR\x05phase\x12\x14\n" +
@@ -4022,7 +4031,9 @@ const file_internal_metadata_metadatapb_command_proto_rawDesc = "" +
 	"\x0emin_copy_count\x18\b \x01(\rR\fminCopyCount\x124\n" +
 	"\x16deletes_staged_objects\x18\t \x01(\bR\x14deletesStagedObjects\x127\n" +
 	"\awriters\x18\n" +
-	" \x03(\v2\x1d.mobula.metadata.WriterReportR\awriters\"\x87\x01\n" +
+	" \x03(\v2\x1d.mobula.metadata.WriterReportR\awriters\x12\x1d\n" +
+	"\n" +
+	"key_prefix\x18\v \x01(\fR\tkeyPrefix\"\x87\x01\n" +
 	"\fWriterReport\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x06R\x06writer\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\aR\x04node\x125\n" +

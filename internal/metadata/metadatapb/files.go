@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cockroachdb/crlib/crbytes"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -27,6 +28,18 @@ func appendFileID(id []byte, ticket *blobpb.WriteID) []byte {
 
 // IsTicketFileID reports whether id is a result of FormatFileID.
 func IsTicketFileID(id string) bool { return strings.Contains(id, "-") }
+
+// FindKeyPrefix returns the bytes with which the keys of all encoded files start. A StagedFile's key is its first field.
+func FindKeyPrefix(files [][]byte) (prefix []byte) {
+	for index, encoded := range files {
+		if key := PeekResultTask(encoded); index == 0 {
+			prefix = key
+		} else {
+			prefix = prefix[:crbytes.CommonPrefix(prefix, key)]
+		}
+	}
+	return prefix
+}
 
 // The numbers of the fields that FileDecoder treats itself.
 const (

@@ -30,7 +30,9 @@ func (m *Mutation) summarizeBatch() *Mutation {
 	case *Mutation_ReserveFiles:
 		return &Mutation{Bucket: m.Bucket, Operation: &Mutation_ReserveFiles{ReserveFiles: &FileBatch{}}}
 	case *Mutation_LinkFiles:
-		return &Mutation{Bucket: m.Bucket, Operation: &Mutation_LinkFiles{LinkFiles: &FileBatch{}}}
+		link := operation.LinkFiles
+		batch := &FileBatch{StagingBucketId: link.StagingBucketId, StagingPrefix: link.StagingPrefix, KeyPrefix: FindKeyPrefix(link.Files)}
+		return &Mutation{Bucket: m.Bucket, Operation: &Mutation_LinkFiles{LinkFiles: batch}}
 	}
 	return nil
 }

@@ -26,8 +26,25 @@ func makeBlobSpan(stored *blobpb.Blob) consensus.Span {
 	return consensus.NewKeySpan(binary.BigEndian.AppendUint64(makeKey(tableCopy, stored.GetId().GetWriter(), ""), stored.GetId().GetSequence()))
 }
 
-// makeJobSpan stands for a job's record and its counts of results.
+// makeJobSpan stands for a job's record.
 func makeJobSpan(id string) consensus.Span { return consensus.NewKeySpan(makeNameKey(tableJob, id)) }
+
+// makeCountSpan stands for a job's counts of results.
+func makeCountSpan(id string) consensus.Span {
+	return consensus.NewKeySpan(makeNameKey(tableJobState, id))
+}
+
+// appendLinkSpans covers the files and their staged objects. The summary of format version 4 names neither, and so covers everything.
+func appendLinkSpans(spans []consensus.Span, bucketID uint64, batch *metadatapb.FileBatch) []consensus.Span {
+	if batch.GetStagingPrefix() == "" {
+		return append(spans, consensus.Span{})
+	}
+	prefix := batch.KeyPrefix
+	if len(batch.Files) > 0 {
+		prefix = metadatapb.FindKeyPrefix(batch.Files)
+	}
+	return append(spans, makePrefixSpan(bucketID, string(prefix)), makePrefixSpan(batch.StagingBucketId, batch.StagingPrefix))
+}
 
 // AppendWrittenSpans implements consensus.SpanLister.
 func (*Machine) AppendWrittenSpans(spans []consensus.Span, encoded []byte) []consensus.Span {
@@ -59,20 +76,23 @@ func appendMutationSpan(spans []consensus.Span, mutation *metadatapb.Mutation) [
 	case *metadatapb.Mutation_CompleteUpload:
 		return append(spans, makeObjectSpan(bucketID, operation.CompleteUpload.GetObject().GetKey()))
 	case *metadatapb.Mutation_CommitResult:
-		spans = append(spans, makeJobSpan(operation.CommitResult.GetResult().GetJobId()))
+		spans = append(spans, makeCountSpan(operation.CommitResult.GetResult().GetJobId()))
 		return append(spans, makeObjectSpan(bucketID, operation.CommitResult.GetOutput().GetKey()))
 	case *metadatapb.Mutation_ChangeCopy:
 		return append(spans, makeBlobSpan(operation.ChangeCopy.GetBlob()))
 	case *metadatapb.Mutation_DeletePrefix:
 		return append(spans, makePrefixSpan(bucketID, operation.DeletePrefix.GetPrefix()))
 	case *metadatapb.Mutation_CommitBatch:
-		spans = append(spans, makeJobSpan(operation.CommitBatch.GetJobId()))
+		spans = append(spans, makeCountSpan(operation.CommitBatch.GetJobId()))
 		return append(spans, makePrefixSpan(bucketID, operation.CommitBatch.GetNaming().GetKeyPrefix()))
+	case *metadatapb.Mutation_LinkFiles:
+		return appendLinkSpans(spans, bucketID, operation.LinkFiles)
 	case *metadatapb.Mutation_PutJob:
 		return append(spans, makeJobSpan(operation.PutJob.GetId()))
 	case *metadatapb.Mutation_CreateUpload, *metadatapb.Mutation_PutPart, *metadatapb.Mutation_AbortUpload,
 		*metadatapb.Mutation_AcknowledgeGarbage, *metadatapb.Mutation_SetClock, *metadatapb.Mutation_SetLifecycleCursor,
-		*metadatapb.Mutation_AddPinKeys, *metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt:
+		*metadatapb.Mutation_AddPinKeys, *metadatapb.Mutation_RefuseAttempts, *metadatapb.Mutation_AdmitAttempt,
+		*metadatapb.Mutation_ReserveFiles:
 		return spans
 	default:
 		// A fence or the end of a hold can change any answer.
@@ -85,15 +105,17 @@ func HasReadSpans(query *metadatapb.Query) bool {
 	return query.GetGetObjects() != nil || query.GetListObjects() != nil || getReadJobID(query) != ""
 }
 
-// getReadJobID returns "" unless query reads only what makeJobSpan stands for.
+// getReadJobID returns "" unless query reads only what makeJobSpan and makeCountSpan stand for.
 func getReadJobID(query *metadatapb.Query) string {
 	return cmp.Or(query.GetGetJob(), query.GetCountResults())
 }
 
 // ListReadSpans returns the job, the keys and blobs of a batch of lookups, or the range that a page of a listing has covered.
 func ListReadSpans(query *metadatapb.Query, answer *metadatapb.Answer) []consensus.Span {
-	if id := getReadJobID(query); id != "" {
+	if id := query.GetGetJob(); id != "" {
 		return []consensus.Span{makeJobSpan(id)}
+	} else if id := query.GetCountResults(); id != "" {
+		return []consensus.Span{makeJobSpan(id), makeCountSpan(id)}
 	}
 	if request := query.GetListObjects(); request != nil {
 		_, lower, upper := computeListingBounds(request, query.Cursor)

@@ -47,6 +47,24 @@ func TestWrittenSpans(t *testing.T) {
 	}
 }
 
+func TestFilesConflictOnlyWithReadsOfWhatTheyLink(t *testing.T) {
+	selectKeys := func(mutation *metadatapb.Mutation) string {
+		mutation.Bucket = &metadatapb.BucketRef{Id: testBucketID}
+		encoded, err := metadatapb.EncodeMutation(mutation)
+		assert.NoError(t, err)
+		return selectCoveredKeys(NewMachine(testShard).AppendWrittenSpans(nil, encodeMessage(t, &metadatapb.Command{Mutations: [][]byte{encoded}})))
+	}
+	for _, repeatCount := range []int{1, 100} {
+		batch := newFileBatch(slices.Repeat([]string{"b/3", "b/1"}, repeatCount)...).encodeFiles()
+		link := &metadatapb.Mutation{Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: batch}}
+		assert.Empty(t, selectKeys(&metadatapb.Mutation{Operation: &metadatapb.Mutation_ReserveFiles{ReserveFiles: batch}}))
+		batch.StagingPrefix = "c"
+		assert.Equal(t, "b/1 b/2 b/3 c ", selectKeys(link))
+		batch.StagingPrefix = ""
+		assert.Equal(t, "a b/1 b/2 b/3 c ", selectKeys(link), "as in the summary of version 4")
+	}
+}
+
 func TestChangedCopyConflictsOnlyWithLookupsOfItsBlob(t *testing.T) {
 	moved, other := newObject(1, 1, "a"), newObject(1, 2, "c")
 	mutation := &metadatapb.Mutation{Operation: &metadatapb.Mutation_ChangeCopy{ChangeCopy: &metadatapb.ChangeCopy{Blob: moved.Blob}}}
@@ -74,15 +92,18 @@ func TestReadOfAJobConflictsOnlyWithItsOwnEntries(t *testing.T) {
 		{Operation: &metadatapb.Query_GetJob{GetJob: "job"}}, {Operation: &metadatapb.Query_CountResults{CountResults: "job"}},
 	} {
 		assert.True(t, HasReadSpans(query))
-		read := ListReadSpans(query, &metadatapb.Answer{})[0]
+		read := ListReadSpans(query, &metadatapb.Answer{})
 		for _, id := range []string{"job", "job2"} {
 			for _, mutation := range []*metadatapb.Mutation{
 				{Operation: &metadatapb.Mutation_PutJob{PutJob: &metadatapb.Job{Id: id}}},
 				{Operation: &metadatapb.Mutation_CommitBatch{CommitBatch: &metadatapb.ResultBatch{JobId: id}}},
 				{Operation: &metadatapb.Mutation_CommitResult{CommitResult: &metadatapb.CommitResult{Result: &metadatapb.TaskResult{JobId: id}}}},
 			} {
-				isRead := func(written consensus.Span) bool { return bytes.Equal(written.Start, read.Start) }
-				assert.Equal(t, id == "job", slices.ContainsFunc(appendMutationSpan(nil, mutation), isRead), "%T", mutation.Operation)
+				isRead := func(written consensus.Span) bool {
+					return slices.ContainsFunc(read, func(span consensus.Span) bool { return bytes.Equal(written.Start, span.Start) })
+				}
+				changesAnswer := mutation.GetPutJob() != nil || query.GetCountResults() != ""
+				assert.Equal(t, id == "job" && changesAnswer, slices.ContainsFunc(appendMutationSpan(nil, mutation), isRead), "%T", mutation.Operation)
 			}
 		}
 	}
