@@ -1043,8 +1043,13 @@ type PackedBatch struct {
 	Index          uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	ModifiedUnixMs int64  `protobuf:"varint,4,opt,name=modified_unix_ms,json=modifiedUnixMs,proto3" json:"modified_unix_ms,omitempty"`
 	ClockUnixMs    int64  `protobuf:"varint,5,opt,name=clock_unix_ms,json=clockUnixMs,proto3" json:"clock_unix_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A batch of linked files has these instead of mutation, and clock_unix_ms is the shard's clock at the link.
+	// file_indexes select from the files of the Reservation, whose rows the batch with ends_reservation deletes.
+	ReservationNumber uint64   `protobuf:"varint,6,opt,name=reservation_number,json=reservationNumber,proto3" json:"reservation_number,omitempty"`
+	FileIndexes       []uint32 `protobuf:"varint,7,rep,packed,name=file_indexes,json=fileIndexes,proto3" json:"file_indexes,omitempty"`
+	EndsReservation   bool     `protobuf:"varint,8,opt,name=ends_reservation,json=endsReservation,proto3" json:"ends_reservation,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PackedBatch) Reset() {
@@ -1110,6 +1115,27 @@ func (x *PackedBatch) GetClockUnixMs() int64 {
 		return x.ClockUnixMs
 	}
 	return 0
+}
+
+func (x *PackedBatch) GetReservationNumber() uint64 {
+	if x != nil {
+		return x.ReservationNumber
+	}
+	return 0
+}
+
+func (x *PackedBatch) GetFileIndexes() []uint32 {
+	if x != nil {
+		return x.FileIndexes
+	}
+	return nil
+}
+
+func (x *PackedBatch) GetEndsReservation() bool {
+	if x != nil {
+		return x.EndsReservation
+	}
+	return false
 }
 
 // ResultCursor resumes a scan of results after a task.
@@ -1864,13 +1890,16 @@ const file_internal_metadata_metadatapb_state_proto_rawDesc = "" +
 	"fileStatesJ\x04\b\x04\x10\x05\"\\\n" +
 	"\tResultRow\x125\n" +
 	"\x06naming\x18\x14 \x01(\v2\x1d.mobula.metadata.OutputNamingR\x06naming\x12\x18\n" +
-	"\aresults\x18\x15 \x03(\fR\aresults\"\xc7\x01\n" +
+	"\aresults\x18\x15 \x03(\fR\aresults\"\xc4\x02\n" +
 	"\vPackedBatch\x12\x1a\n" +
 	"\bmutation\x18\x01 \x01(\fR\bmutation\x128\n" +
 	"\fresult_codes\x18\x02 \x03(\x0e2\x15.mobula.metadata.CodeR\vresultCodes\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12(\n" +
 	"\x10modified_unix_ms\x18\x04 \x01(\x03R\x0emodifiedUnixMs\x12\"\n" +
-	"\rclock_unix_ms\x18\x05 \x01(\x03R\vclockUnixMs\"J\n" +
+	"\rclock_unix_ms\x18\x05 \x01(\x03R\vclockUnixMs\x12-\n" +
+	"\x12reservation_number\x18\x06 \x01(\x04R\x11reservationNumber\x12!\n" +
+	"\ffile_indexes\x18\a \x03(\rR\vfileIndexes\x12)\n" +
+	"\x10ends_reservation\x18\b \x01(\bR\x0fendsReservation\"J\n" +
 	"\fResultCursor\x12\x1d\n" +
 	"\n" +
 	"after_task\x18\x01 \x01(\fR\tafterTask\x12\x1b\n" +

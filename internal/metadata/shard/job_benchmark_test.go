@@ -62,30 +62,35 @@ func BenchmarkApplyJob(b *testing.B) {
 		b.Run(fmt.Sprint("packed-", minPackedCount < math.MaxInt), func(b *testing.B) {
 			w := &batchWriter{testReplica: newReplicaOnDisk(b)}
 			w.machine.minPackedResultCount = minPackedCount
-			jobs := make([][][]byte, b.N)
-			for index := range jobs {
-				jobs[index] = w.encodeJobCommands()
-			}
-			var applyTime, unpackTime time.Duration
-			start := readCPUTime(b)
-			for index, commands := range jobs {
-				measureCPUTime(b, &applyTime, func() {
-					for _, command := range commands {
-						reply, err := w.machine.Apply(w.batch, w.lastSequence, command)
-						require.True(b, err == nil && len(reply) == 0)
-						w.commitBatch()
-					}
-				})
-				measureCPUTime(b, &unpackTime, w.unpackAll)
-				if index%4 == 3 || index == b.N-1 {
-					require.NoError(b, w.database.Flush())
-				}
-			}
-			otherTime := readCPUTime(b) - start - applyTime - unpackTime
-			for unit, total := range map[string]time.Duration{"apply-ns/result": applyTime, "unpack-ns/result": unpackTime, "other-ns/result": otherTime} {
-				b.ReportMetric(float64(total.Nanoseconds())/float64(b.N*benchmarkInputCount), unit)
+			w.runJobBenchmark(b, "result", w.encodeJobCommands)
+		})
+	}
+}
+
+// runJobBenchmark applies b.N jobs of benchmarkInputCount items.
+func (w *batchWriter) runJobBenchmark(b *testing.B, item string, encodeCommands func() [][]byte) {
+	jobs := make([][][]byte, b.N)
+	for index := range jobs {
+		jobs[index] = encodeCommands()
+	}
+	var applyTime, unpackTime time.Duration
+	start := readCPUTime(b)
+	for index, commands := range jobs {
+		measureCPUTime(b, &applyTime, func() {
+			for _, command := range commands {
+				reply, err := w.machine.Apply(w.batch, w.lastSequence, command)
+				require.True(b, err == nil && len(reply) == 0)
+				w.commitBatch()
 			}
 		})
+		measureCPUTime(b, &unpackTime, w.unpackAll)
+		if index%4 == 3 || index == b.N-1 {
+			require.NoError(b, w.database.Flush())
+		}
+	}
+	otherTime := readCPUTime(b) - start - applyTime - unpackTime
+	for unit, total := range map[string]time.Duration{"apply-ns/": applyTime, "unpack-ns/": unpackTime, "other-ns/": otherTime} {
+		b.ReportMetric(float64(total.Nanoseconds())/float64(b.N*benchmarkInputCount), unit+item)
 	}
 }
 

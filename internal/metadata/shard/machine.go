@@ -64,7 +64,7 @@
 //	I owner state <name> time job  empty: a listing with these filters has the job; I alone: all jobs are indexed
 //	t job                          JobState
 //	R number [s]                   Reservation
-//	P number                       PackedBatch: rows of o and r that this replica has not written yet
+//	P number                       PackedBatch: rows of o, r and c that this replica has not written yet
 //	r <job> phase task             ResultRow, under its first task; a TaskResult in format version 1
 //	r <job> 2^31 publication       empty: the job has published this file
 //	r <job> ^phase chunk           a chunk of the bitmap of the ordinals that have a result

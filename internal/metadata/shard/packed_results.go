@@ -9,7 +9,7 @@ package shard
 //   - A query that would read there fails with PackedResultsError, and is repeated after the unpacking.
 //   - A goroutine unpacks the others in sorted runs, and commits those to the database itself.
 //
-// See journal/packed-results.md.
+// packed_files.go does the same for linked files. See journal/packed-results.md.
 
 import (
 	"bytes"
@@ -17,6 +17,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/mobula-store/mobula/internal/format"
@@ -40,13 +41,23 @@ const (
 type packedBatch struct {
 	number uint64
 	size   int
+	// files is nil for a batch of results.
+	files *packedFiles
 }
 
 func (b *packedBatch) makeKey() []byte { return makeKey(tablePackedBatch, b.number, "") }
 
-// packedPhase has the packed batches of one phase of a job, oldest first.
+// listStoredKeys returns the rows that the batch's own rows replace.
+func (b *packedBatch) listStoredKeys() [][]byte {
+	if b.files != nil && b.files.endsReservation {
+		return append(listReservationKeys(b.files.reservationNumber), b.makeKey())
+	}
+	return [][]byte{b.makeKey()}
+}
+
+// packedPhase has the packed batches of one phase of a job, or of its files, oldest first.
 type packedPhase struct {
-	// resultPrefix identifies the phase. All rows of its batches start with one of these prefixes.
+	// resultPrefix identifies the phase. All rows of its batches start with one of these prefixes, except those of files' copies.
 	resultPrefix, outputPrefix []byte
 	batches                    []*packedBatch
 	// isUnpackedByApply is set while the rows are in the applier's open batch, and not in the database.
@@ -57,6 +68,9 @@ type packedPhase struct {
 func (p *packedPhase) overlapsRange(lower, upper []byte) bool {
 	overlapsPrefix := func(prefix []byte) bool {
 		return bytes.HasPrefix(lower, prefix) || bytes.Compare(prefix, upper) < 0 && bytes.Compare(lower, prefix) < 0
+	}
+	if p.hasFiles() {
+		return overlapsPrefix(p.outputPrefix) || overlapsPrefix([]byte{tableCopy}) && (upper != nil || p.mayHaveCopy(lower))
 	}
 	return overlapsPrefix(p.outputPrefix) || overlapsPrefix(p.resultPrefix)
 }
@@ -72,6 +86,7 @@ type packedTable struct {
 	lastCommittedNumber atomic.Uint64
 	// suspensionCount counts the calls of SuspendPacking that have not ended.
 	suspensionCount atomic.Int32
+	fileKeys        packedKeySet
 }
 
 // changePhases passes a copy of the phases to change. The caller holds the mutex.
@@ -86,19 +101,24 @@ func findPhase(phases []packedPhase, resultPrefix []byte) int {
 	})
 }
 
-func (t *packedTable) addBatch(number uint64, batch *metadatapb.ResultBatch) {
+// addBatch shortens the phase's outputPrefix to what it shares with that of batch.
+func (t *packedTable) addBatch(batch *packedBatch, resultPrefix, outputPrefix []byte) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.lastNumber = number
+	t.lastNumber = batch.number
 	t.changePhases(func(phases []packedPhase) []packedPhase {
-		resultPrefix := makeResultKey(batch.JobId, batch.Phase, nil)
 		index := findPhase(phases, resultPrefix)
 		if index < 0 {
-			index, phases = len(phases), append(phases, packedPhase{resultPrefix: resultPrefix, outputPrefix: makeOutputPrefix(batch)})
+			index, phases = len(phases), append(phases, packedPhase{resultPrefix: resultPrefix, outputPrefix: outputPrefix})
 		}
-		phases[index].batches = append(phases[index].batches, &packedBatch{number, measurePackedSize(batch)})
+		phase := &phases[index]
+		phase.batches, phase.outputPrefix = append(phase.batches, batch), outputPrefix[:crbytes.CommonPrefix(phase.outputPrefix, outputPrefix)]
 		return phases
 	})
+}
+
+func (t *packedTable) addResults(number uint64, batch *metadatapb.ResultBatch) {
+	t.addBatch(&packedBatch{number: number, size: measurePackedSize(batch)}, makeResultKey(batch.JobId, batch.Phase, nil), makeOutputPrefix(batch))
 }
 
 func measurePackedSize(batch *metadatapb.ResultBatch) (size int) {
@@ -119,7 +139,9 @@ func sumPackedSizes(phases []packedPhase) (size int) {
 
 // publishBatches follows each commit of the applier's batch.
 func (t *packedTable) publishBatches() {
-	t.lastCommittedNumber.Store(t.lastNumber)
+	if t.lastCommittedNumber.Store(t.lastNumber); len(*t.phases.Load()) == 0 {
+		t.fileKeys = nil
+	}
 	isUnpacked := func(phase packedPhase) bool { return phase.isUnpackedByApply }
 	if slices.ContainsFunc(*t.phases.Load(), isUnpacked) {
 		t.mutex.Lock()
@@ -131,10 +153,12 @@ func (t *packedTable) publishBatches() {
 func (m *Machine) loadPackedBatches() {
 	m.packed.phases.Store(new([]packedPhase))
 	m.scanPrefix([]byte{tablePackedBatch}, func(key, value []byte) {
-		if _, batch := m.decodePackedBatch(&m.mutationDecoder, key, value); batch != nil {
-			m.packed.addBatch(parseNumber(key), batch)
-			wait.Notify(m.BatchPacked)
+		if stored, batch := m.decodePackedBatch(&m.mutationDecoder, key, value); batch != nil {
+			m.packed.addResults(parseNumber(key), batch)
+		} else if stored != nil {
+			m.loadPackedFiles(parseNumber(key), stored)
 		}
+		wait.Notify(m.BatchPacked)
 	})
 	m.beforeRead = m.unpackRange
 }
@@ -142,14 +166,23 @@ func (m *Machine) loadPackedBatches() {
 // mayPackBatch requires that the outputs of batch replace nothing, in a bucket without versions.
 func (m *Machine) mayPackBatch(batch *metadatapb.ResultBatch) bool {
 	// An intermediate output rarely has a record, and its result is read at once.
-	if batch != m.deliveredBatch || batch.Provenance == nil || len(batch.Results) < m.minPackedResultCount ||
-		!m.HasVersion(format.Version5) || m.packed.suspensionCount.Load() > 0 {
+	if batch != m.deliveredBatch || batch.Provenance == nil {
 		return false
 	}
+	phases, resultPrefix := *m.packed.phases.Load(), makeResultKey(batch.JobId, batch.Phase, nil)
+	index := findPhase(phases, resultPrefix)
+	return measurePackedSize(batch) <= m.measurePackingRoom(resultPrefix, len(batch.Results)) &&
+		(index < 0 || bytes.Equal(phases[index].outputPrefix, makeOutputPrefix(batch)))
+}
+
+// measurePackingRoom returns the size that a batch of itemCount results or files may add to the phase with resultPrefix.
+func (m *Machine) measurePackingRoom(resultPrefix []byte, itemCount int) int {
 	phases := *m.packed.phases.Load()
-	index := findPhase(phases, makeResultKey(batch.JobId, batch.Phase, nil))
-	return sumPackedSizes(phases)+measurePackedSize(batch) <= maxPackedSize &&
-		(index < 0 && len(phases) < maxPackedPhaseCount || index >= 0 && bytes.Equal(phases[index].outputPrefix, makeOutputPrefix(batch)))
+	if itemCount < m.minPackedResultCount || !m.HasVersion(format.Version5) || m.packed.suspensionCount.Load() > 0 ||
+		len(phases) >= maxPackedPhaseCount && findPhase(phases, resultPrefix) < 0 {
+		return 0
+	}
+	return maxPackedSize - sumPackedSizes(phases)
 }
 
 // packBatch stores the delivered batch. record has the fields that the shard sets in all of its outputs.
@@ -159,14 +192,16 @@ func (m *Machine) packBatch(record *metadatapb.Object, codes []metadatapb.Code) 
 		Mutation: m.deliveredMutation, ResultCodes: codes,
 		Index: record.Index, ModifiedUnixMs: record.ModifiedUnixMs, ClockUnixMs: record.ClockUnixMs,
 	})
-	m.packed.addBatch(number, m.deliveredBatch)
+	m.packed.addResults(number, m.deliveredBatch)
 	wait.Notify(m.BatchPacked)
 }
 
-// decodePackedBatch returns a batch that is valid until the next use of decoder, or nil after an error.
+// decodePackedBatch returns a batch that is valid until the next use of decoder, or nil for files. Both are nil after an error.
 func (r *rowReader) decodePackedBatch(decoder *metadatapb.BatchDecoder, key, value []byte) (*metadatapb.PackedBatch, *metadatapb.ResultBatch) {
 	stored := new(metadatapb.PackedBatch)
-	r.recordDecodeError(key, stored.UnmarshalVTUnsafe(value))
+	if r.recordDecodeError(key, stored.UnmarshalVTUnsafe(value)); r.err == nil && stored.ReservationNumber != 0 {
+		return stored, nil
+	}
 	mutation, err := decoder.DecodeMutation(stored.Mutation)
 	stored.Mutation = nil
 	if err == nil && len(stored.ResultCodes) != len(mutation.GetCommitBatch().GetResults()) {
@@ -183,8 +218,12 @@ func (r *rowReader) unpackBatch(decoder *metadatapb.BatchDecoder, packed *packed
 	key := packed.makeKey()
 	var stored *metadatapb.PackedBatch
 	var batch *metadatapb.ResultBatch
-	if r.visitValue(key, func(value []byte) { stored, batch = r.decodePackedBatch(decoder, key, value) }); batch == nil {
+	if r.visitValue(key, func(value []byte) { stored, batch = r.decodePackedBatch(decoder, key, value) }); stored == nil {
 		r.recordError(rpc.Errorf(rpc.Corrupt, "packed batch %d is absent", packed.number))
+		return
+	}
+	if batch == nil {
+		r.unpackFiles(stored, putRow)
 		return
 	}
 	builder := newResultRowBuilder(batch, putRow)
@@ -209,7 +248,9 @@ func (r *rowReader) unpackBatch(decoder *metadatapb.BatchDecoder, packed *packed
 
 // unpackRange is the Machine's beforeRead. It only adds rows to the buffer, so it may run inside any other read.
 func (m *Machine) unpackRange(lower, upper []byte) error {
-	isAffected := func(phase packedPhase) bool { return !phase.isUnpackedByApply && phase.overlapsRange(lower, upper) }
+	isAffected := func(phase packedPhase) bool {
+		return !phase.isUnpackedByApply && phase.overlapsRange(lower, upper) && (upper != nil || !m.packed.fileKeys.excludesKey(&phase, lower))
+	}
 	if !slices.ContainsFunc(*m.packed.phases.Load(), isAffected) {
 		return nil
 	}
@@ -227,7 +268,9 @@ func (m *Machine) unpackRange(lower, upper []byte) error {
 	var decoder metadatapb.BatchDecoder
 	for _, packed := range batches {
 		m.unpackBatch(&decoder, packed, m.bufferRow)
-		m.deleteRow(packed.makeKey())
+		for _, key := range packed.listStoredKeys() {
+			m.deleteRow(key)
+		}
 	}
 	return m.err
 }

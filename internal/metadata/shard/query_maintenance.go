@@ -40,7 +40,8 @@ func (q *queryRun) findLinkedCopies(copies []*blobpb.Copy) (isLinked []bool) {
 	}
 	slices.SortFunc(order, func(first, second int) int { return bytes.Compare(keys[first], keys[second]) })
 	isLinked = make([]bool, len(copies))
-	q.withIterator([]byte{tableCopy}, []byte{tableCopy + 1}, func(iterator *pebble.Iterator) {
+	// A copy of a packed file may be missed, which only costs its own lookup.
+	q.withUnpreparedIterator([]byte{tableCopy}, []byte{tableCopy + 1}, func(iterator *pebble.Iterator) {
 		var limit []byte
 		// previous is the copy at which the iterator is, or nil.
 		var previous *blobpb.Copy

@@ -33,17 +33,20 @@ type reservationGroup struct {
 	isChanged bool
 	// storage has a fileReservation for each of Files, and never exceeds its capacity.
 	storage []fileReservation
+	// packedFiles are those that the current entry has linked without writing their rows.
+	packedFiles []*fileReservation
 }
 
 // fileIdentity has the fields of a reserved file that are needed before its link.
 type fileIdentity struct {
 	key, id string
 	ticket  WriteKey
+	size    int64
 }
 
 func identifyFile(file *metadatapb.StagedFile) fileIdentity {
 	id := file.Blob.GetId()
-	return fileIdentity{file.Key, file.Id, WriteKey{id.GetWriter(), id.GetSequence()}}
+	return fileIdentity{file.Key, file.Id, WriteKey{id.GetWriter(), id.GetSequence()}, file.Blob.GetSize()}
 }
 
 // fileReservation is the reservation of one key.
@@ -142,35 +145,50 @@ func (m *Machine) saveReservations() {
 		case group.number == 0:
 			group.number = m.allocateNumber()
 			m.putRow(makeKey(tableReservation, group.number, ""), group.Reservation)
+		case len(group.packedFiles) > 0 || group.openCount == 0 && m.packed.needsReservation(group.number):
+			m.saveFileStates(group)
+			m.packFiles(group)
 		case group.openCount > 0:
-			states := &metadatapb.Reservation{JobId: group.JobId, FileStates: group.FileStates}
-			m.putRow(makeKey(tableReservation, group.number, fileStatesSuffix), states)
+			m.saveFileStates(group)
 		default:
-			m.deleteRow(makeKey(tableReservation, group.number, ""))
-			m.deleteRow(makeKey(tableReservation, group.number, fileStatesSuffix))
+			for _, key := range listReservationKeys(group.number) {
+				m.deleteRow(key)
+			}
 		}
 	}
 	m.changedGroups = nil
 }
 
-// scanReservations answers TABLE_RESERVATIONS.
+func (m *Machine) saveFileStates(group *reservationGroup) {
+	m.putRow(makeKey(tableReservation, group.number, fileStatesSuffix), &metadatapb.Reservation{JobId: group.JobId, FileStates: group.FileStates})
+}
+
+func listReservationKeys(number uint64) [][]byte {
+	return [][]byte{makeKey(tableReservation, number, ""), makeKey(tableReservation, number, fileStatesSuffix)}
+}
+
+// scanReservations answers TABLE_RESERVATIONS. It leaves out a row that only packed files still need.
 func (q *queryRun) scanReservations() {
 	q.scanPrefixPage([]byte{tableReservation}, func(key, value []byte) {
 		row := decodeRow[metadatapb.Reservation](&q.rowReader, key, value)
+		if len(key) != numberKeySize || q.query.ReservingJobId != "" && row.JobId != q.query.ReservingJobId {
+			return
+		}
 		files, states := row.Files, row.FileStates
-		if row.Files = nil; q.query.ReservingJobId != "" {
-			if row.JobId != q.query.ReservingJobId || len(key) != numberKeySize {
-				return
-			}
-			if later := getRow[metadatapb.Reservation](&q.rowReader, makeKey(tableReservation, parseNumber(key), fileStatesSuffix)); later != nil {
-				states = later.FileStates
-			}
-			for index, state := range states {
-				if state&fileHasEnded == 0 {
-					row.Files = append(row.Files, files[index])
-				}
+		if later := getRow[metadatapb.Reservation](&q.rowReader, makeKey(tableReservation, parseNumber(key), fileStatesSuffix)); later != nil {
+			states = later.FileStates
+		}
+		row.Files = nil
+		for index, state := range states {
+			if state&fileHasEnded == 0 {
+				row.Files = append(row.Files, files[index])
 			}
 		}
-		q.answer.Reservations = append(q.answer.Reservations, row)
+		if isOpen := len(row.Files) > 0; isOpen {
+			if q.query.ReservingJobId == "" {
+				row.Files = nil
+			}
+			q.answer.Reservations = append(q.answer.Reservations, row)
+		}
 	})
 }

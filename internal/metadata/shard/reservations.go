@@ -174,10 +174,13 @@ func (m *Machine) checkReservation(
 func (m *Machine) linkFiles(bucket *metadatapb.BucketRef, batch *metadatapb.FileBatch) *metadatapb.Outcome {
 	defer m.grantQueuedHolds()
 	linker := &fileLinker{Machine: m, bucket: bucket, key: makeKey(tableObject, bucket.Id, "")}
+	if !isVersioned(bucket, m.getBucket(bucket.Id, false)) {
+		linker.packingRoom = m.measurePackingRoom(makeFilePhaseID(batch.JobId, bucket.Id), len(batch.Files))
+	}
 	return m.applyToFiles(bucket.Id, batch, func(key objectKey, file *metadatapb.StagedFile, _ []byte) metadatapb.Code {
 		own, hasTicketID := m.findOwnReservation(key, batch, file), metadatapb.IsTicketFileID(file.Id)
 		switch {
-		case own != nil && !linker.linkFile(own):
+		case own != nil && !linker.packFile(own) && !linker.linkFile(own):
 			return metadatapb.Code_CODE_NO_SUCH_KEY
 		case own != nil && hasTicketID:
 			m.getJobState(batch.JobId, true).PublicationSum += checksum.Compute([]byte(file.Id))
@@ -199,6 +202,18 @@ type fileLinker struct {
 	decoder metadatapb.FileDecoder
 	record  metadatapb.Object
 	key     []byte
+	// packingRoom is the size of the files that packFile may still take.
+	packingRoom int
+}
+
+// fillFileRecord replaces object by the record of file. current is the version that it replaces, or nil.
+func fillFileRecord(object *metadatapb.Object, file *metadatapb.StagedFile, current *metadatapb.Object) {
+	if file.Condition.GetKeepsTags() && file.Attributes != nil {
+		file.Attributes.Tags = current.GetAttributes().GetTags()
+	}
+	*object = metadatapb.Object{
+		Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: file.ModifiedUnixMs, Attributes: file.Attributes, Siblings: file.Siblings,
+	}
 }
 
 // linkFile ends a reservation. A staged record moves to a later key of tableObject, so a scan of all blobs that is under
@@ -207,9 +222,12 @@ func (l *fileLinker) linkFile(reservation *fileReservation) (isLinked bool) {
 	m, bucket, object := l.Machine, l.bucket, &l.record
 	file, state := m.decodeReservedFile(&l.decoder, reservation.getEncodedFile()), *reservation.getState()
 	m.removeReservation(reservation)
-	*object = metadatapb.Object{
-		Blob: file.Blob, Md5: file.Md5, ModifiedUnixMs: file.ModifiedUnixMs, Attributes: file.Attributes, Siblings: file.Siblings,
+	l.key = append(l.key[:numberKeySize], file.Key...)
+	var current *metadatapb.Object
+	if state&fileHasNewKey == 0 {
+		current = getRow[metadatapb.Object](&m.rowReader, l.key)
 	}
+	fillFileRecord(object, file, current)
 	// The shards' clocks differ, so this gave the files of one task several times. Lifecycle rules read Object.ClockUnixMs.
 	if !m.HasVersion(format.Version5) {
 		object.ModifiedUnixMs = max(file.ModifiedUnixMs, m.header.ClockUnixMs)
@@ -226,14 +244,6 @@ func (l *fileLinker) linkFile(reservation *fileReservation) (isLinked bool) {
 		countVersion(m.getBucket(reservation.group.StagingBucketId, true), staged, -1)
 		m.deleteRow(stagedKey)
 		object.Blob, object.Md5, object.PartCount, object.PartRuns = staged.Blob, staged.Md5, staged.PartCount, staged.PartRuns
-	}
-	l.key = append(l.key[:numberKeySize], file.Key...)
-	var current *metadatapb.Object
-	if state&fileHasNewKey == 0 {
-		current = getRow[metadatapb.Object](&m.rowReader, l.key)
-	}
-	if file.Condition.GetKeepsTags() && file.Attributes != nil {
-		file.Attributes.Tags = current.GetAttributes().GetTags()
 	}
 	m.replaceObject(bucket, l.key, current, object)
 	return true

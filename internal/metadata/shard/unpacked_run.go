@@ -89,7 +89,9 @@ func (u *UnpackedRun) CommitChunk(database *pebble.DB, commit func(*pebble.Batch
 	isLast, table := len(u.order) == 0, &u.machine.packed
 	if isLast {
 		for _, packed := range u.batches {
-			err = cmp.Or(err, batch.Delete(packed.makeKey(), nil))
+			for _, key := range packed.listStoredKeys() {
+				err = cmp.Or(err, batch.Delete(key, nil))
+			}
 		}
 	}
 	table.mutex.Lock()

@@ -25,6 +25,12 @@ var packageMutants = []Mutant{
 	{Name: "no-batch-hold", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/barrier.go", "return mutation.Bucket != nil && mayPinPrefix(", "return false && mayPinPrefix("}}},
 	{Name: "no-staged-output-check", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/results.go", "if w.pending.queues[", "if false && w.pending.queues["}}},
 	{Name: "no-unpacking-in-apply", Tests: shardTests, Edits: []Edit{{"internal/metadata/shard/packed_results.go", "m.beforeRead = m.unpackRange", ""}}},
+	{Name: "no-unpacking-for-copies", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/packed_results.go", "upper != nil || p.mayHaveCopy(lower)", "upper != nil"},
+	}},
+	{Name: "no-reservation-for-packed-files", Tests: shardTests, Edits: []Edit{
+		{"internal/metadata/shard/reservation_table.go", "m.packed.needsReservation(group.number)", "false"},
+	}},
 	{Name: "no-unpacking-for-hashes", Tests: PackageTests{"internal/metadata", "StateHashesAgree"}, Edits: []Edit{
 		{"internal/consensus/apply.go", "isNormalizing && isHashDue", "isNormalizing && false"},
 	}},
