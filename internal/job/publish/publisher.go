@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,7 +51,8 @@ type Publisher struct {
 
 	mutex sync.Mutex
 	// lockedKeys orders the job's own publications, which could otherwise keep taking some of each other's keys.
-	lockedKeys map[string]bool
+	// It has their hashes, so a collision only makes a publication wait.
+	lockedKeys map[uint64]bool
 	// reusedKeys are those of the files that were reused in place. Their provenance names another job.
 	reusedKeys map[string]bool
 	// heldSince is when a snapshot first refused a reservation. It is zero after a batch that none has refused.
@@ -73,10 +75,10 @@ func NewPublisher(objects *object.Service, record *jobpb.Record, retry func(requ
 	p := &Publisher{
 		objects: objects, plan: record.Plan, epoch: record.Epoch, pinOwnerID: record.PinOwnerId, retry: retry,
 		requests:   semaphore.NewWeighted(maxConcurrentRequestCount),
-		lockedKeys: map[string]bool{}, reusedKeys: map[string]bool{}, staleWriterIDs: map[string]string{},
+		lockedKeys: map[uint64]bool{}, reusedKeys: map[string]bool{}, staleWriterIDs: map[string]string{},
 	}
-	p.reservations = newRoundCombiner(maxReservationRoundCount, p.reserveRound)
-	p.links = newRoundCombiner(maxLinkRoundCount, p.linkRound)
+	p.reservations = newRoundCombiner(maxReservationRoundCount, objects.Metadata.GetShardCount(), p.reserveRound)
+	p.links = newRoundCombiner(maxLinkRoundCount, objects.Metadata.GetShardCount(), p.linkRound)
 	return p
 }
 
@@ -110,12 +112,19 @@ type Publication struct {
 	// mayHaveReservations is set from the first request for them until their release.
 	mayHaveReservations bool
 	quota               object.QuotaReservation
+
+	// These two save the usual task, which has one file, two allocations.
+	firstFile        targetFile
+	firstFilePointer [1]*targetFile
 }
+
+var keyHashSeed = maphash.MakeSeed()
 
 // targetFile is a file of a publication, and its key.
 type targetFile struct {
 	*jobpb.OutputFile
 	FileLocation
+	keyHash     uint64
 	publication *Publication
 	// unlinked is an element of UnlinkedFiles.Files, or nil if the file's node has staged it.
 	unlinked []byte
@@ -150,9 +159,14 @@ func newPublication(plan *jobpb.Plan, stage uint32, rowKey []byte, result *jobpb
 		plan: plan, stage: stage, rowKey: rowKey, formatVersion: result.FormatVersion,
 		row: result.Row, group: result.Group, inputVersion: result.InputVersion,
 	}
-	for _, file := range result.Files {
+	publication.files = publication.firstFilePointer[:0]
+	for index, file := range result.Files {
+		target := &publication.firstFile
+		if index > 0 {
+			target = new(targetFile)
+		}
 		location := GetFileLocation(plan, stage, rowKey, file)
-		target := &targetFile{OutputFile: file, FileLocation: location, publication: publication}
+		*target = targetFile{OutputFile: file, FileLocation: location, keyHash: maphash.String(keyHashSeed, location.Key), publication: publication}
 		publication.files = append(publication.files, target)
 	}
 	return publication
@@ -348,7 +362,7 @@ func (p *Publisher) endPublications(publications []*Publication) {
 	for _, publication := range publications {
 		if p.objects.ReleaseQuota(publication.quota); publication.hasLockedKeys {
 			for _, file := range publication.files {
-				delete(p.lockedKeys, file.Key)
+				delete(p.lockedKeys, file.keyHash)
 			}
 		}
 		publication.quota = object.QuotaReservation{}

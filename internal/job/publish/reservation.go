@@ -60,7 +60,7 @@ func (p *Publisher) lockKeys(publications []*Publication) (files []*targetFile) 
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, publication := range publications {
-		index := slices.IndexFunc(publication.files, func(file *targetFile) bool { return p.lockedKeys[file.Key] })
+		index := slices.IndexFunc(publication.files, func(file *targetFile) bool { return p.lockedKeys[file.keyHash] })
 		switch {
 		case index >= 0:
 			publication.WaitingReason = "another task of the job is publishing " + publication.files[index].FileLocation.String()
@@ -69,7 +69,7 @@ func (p *Publisher) lockKeys(publications []*Publication) (files []*targetFile) 
 			publication.WaitingReason = fmt.Sprintf("the job publishes at most %d files at once", maxLockedKeyCount)
 		default:
 			for _, file := range publication.files {
-				p.lockedKeys[file.Key] = true
+				p.lockedKeys[file.keyHash] = true
 			}
 			publication.hasLockedKeys, files = true, append(files, publication.files...)
 		}

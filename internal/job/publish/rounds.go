@@ -3,32 +3,42 @@ package publish
 import (
 	"context"
 	"sync"
+	"time"
 )
 
-// These bound the concurrent rounds. Reservations wait for credit, which fills their rounds.
-// Links do not, and a second round at once would only halve their entries.
-const maxReservationRoundCount, maxLinkRoundCount = 3, 1
+const (
+	// These bound the concurrent rounds that are not full. Reservations wait for credit, which fills their rounds, and links do not.
+	maxReservationRoundCount, maxLinkRoundCount = 3, 2
+	// collectionDelay precedes a round that follows another. Batches leave together, and would otherwise take one slot each.
+	collectionDelay = 10 * time.Millisecond
+	// fullRoundFilesPerShard is a mean at which a shard's files usually still fit in one entry.
+	fullRoundFilesPerShard = 200
+)
 
 // roundCombiner merges concurrent calls. The files of one batch of results are spread over all shards, so a call for
-// each batch would make log entries of a few files.
+// each batch would make log entries of a few files. A full round gains nothing by waiting, and starts without a slot.
 type roundCombiner struct {
-	run   func(context.Context, []*Publication) error
-	slots chan struct{}
+	run           func(context.Context, []*Publication) error
+	slots         chan struct{}
+	fullFileCount int
 
 	mutex sync.Mutex
-	// next has the rounds that wait for a slot, by stage.
+	// next has the rounds that accept publications, by stage.
 	next map[uint32]*round
 }
 
 type round struct {
 	publications []*Publication
+	fileCount    int
 	// err is set before done is closed.
-	err  error
-	done chan struct{}
+	err        error
+	full, done chan struct{}
 }
 
-func newRoundCombiner(maxRoundCount int, run func(context.Context, []*Publication) error) *roundCombiner {
-	return &roundCombiner{run: run, slots: make(chan struct{}, maxRoundCount), next: map[uint32]*round{}}
+func newRoundCombiner(maxRoundCount int, shardCount uint32, run func(context.Context, []*Publication) error) *roundCombiner {
+	return &roundCombiner{
+		run: run, slots: make(chan struct{}, maxRoundCount), fullFileCount: int(shardCount) * fullRoundFilesPerShard, next: map[uint32]*round{},
+	}
 }
 
 // joinRound returns the error of a run that includes publications. All callers' contexts must end together.
@@ -40,21 +50,52 @@ func (c *roundCombiner) joinRound(ctx context.Context, publications []*Publicati
 	c.mutex.Lock()
 	current, isFollower := c.next[stage]
 	if !isFollower {
-		current = &round{done: make(chan struct{})}
+		current = &round{full: make(chan struct{}), done: make(chan struct{})}
 		c.next[stage] = current
 	}
 	current.publications = append(current.publications, publications...)
+	if current.fileCount += countFiles(publications); current.fileCount >= c.fullFileCount {
+		delete(c.next, stage)
+		close(current.full)
+	}
 	c.mutex.Unlock()
 	if isFollower {
 		<-current.done
 		return current.err
 	}
-	c.slots <- struct{}{}
+	if c.acquireSlot(current) {
+		defer func() { <-c.slots }()
+	}
 	c.mutex.Lock()
-	delete(c.next, stage)
+	if c.next[stage] == current {
+		delete(c.next, stage)
+	}
 	c.mutex.Unlock()
 	current.err = c.run(ctx, current.publications)
-	<-c.slots
 	close(current.done)
 	return current.err
+}
+
+// acquireSlot returns false if the round has become full instead.
+func (c *roundCombiner) acquireSlot(current *round) bool {
+	if len(c.slots) > 0 {
+		select {
+		case <-current.full:
+			return false
+		case <-time.After(collectionDelay):
+		}
+	}
+	select {
+	case <-current.full:
+		return false
+	case c.slots <- struct{}{}:
+		return true
+	}
+}
+
+func countFiles(publications []*Publication) (count int) {
+	for _, publication := range publications {
+		count += len(publication.files)
+	}
+	return count
 }

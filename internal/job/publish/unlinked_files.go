@@ -4,10 +4,12 @@ package publish
 // and tickets to the reservation. See shard/unlinked_files.go.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -83,21 +85,20 @@ func (u *UnlinkedFiles) Discard() {
 }
 
 // AddUnlinkedFiles takes Outcome.UnlinkedFiles, and the node that sent it. A shard accepts only that node's own writers.
-func (p *Publication) AddUnlinkedFiles(decoder *metadatapb.FileDecoder, encoded []byte, node rpc.NodeID) error {
+func (p *Publication) AddUnlinkedFiles(encoded []byte, node rpc.NodeID) error {
 	var unlinked metadatapb.UnlinkedFiles
-	err := unlinked.UnmarshalVTUnsafe(encoded)
-	byID := make(map[string][]byte, len(unlinked.Files))
-	for index := 0; err == nil && index < len(unlinked.Files); index++ {
-		var file *metadatapb.StagedFile
-		file, err = decoder.DecodeFile(unlinked.Files[index])
-		byID[file.Id] = unlinked.Files[index]
-	}
-	if err != nil {
+	if err := unlinked.UnmarshalVTUnsafe(encoded); err != nil {
 		return fmt.Errorf("decode the unlinked files of an outcome: %w", err)
 	}
+	// The ID is the first field of these files, which have no key.
+	getID := metadatapb.PeekResultTask
+	slices.SortFunc(unlinked.Files, func(first, second []byte) int { return bytes.Compare(getID(first), getID(second)) })
 	p.writers, p.node = unlinked.Writers, node
 	for _, file := range p.files {
-		file.unlinked = byID[file.StagedId]
+		compareID := func(other []byte, id []byte) int { return bytes.Compare(getID(other), id) }
+		if index, found := slices.BinarySearchFunc(unlinked.Files, []byte(file.StagedId), compareID); found {
+			file.unlinked = unlinked.Files[index]
+		}
 	}
 	return nil
 }
@@ -108,8 +109,11 @@ func (p *Publisher) newFileBatchWithBlobs(
 ) (*metadata.FileBatch, *clusterpb.Bucket) {
 	var decoder metadatapb.FileDecoder
 	batch, bucket := p.newFileBatch(files, func(file *targetFile, staged *metadatapb.StagedFile) {
-		unlinked, _ := decoder.DecodeFile(file.unlinked) // AddUnlinkedFiles has decoded it.
-		if staged.Blob, staged.Md5 = unlinked.Blob, unlinked.Md5; addFields != nil {
+		// A malformed file gets no blob, and so counts as lost.
+		if unlinked, err := decoder.DecodeFile(file.unlinked); err == nil {
+			staged.Blob, staged.Md5 = unlinked.Blob, unlinked.Md5
+		}
+		if addFields != nil {
 			addFields(file, staged)
 		}
 	})

@@ -20,14 +20,14 @@ const reservationRetryDelay = 100 * time.Millisecond
 // so a task counts as finished only when its files are visible. A result whose files conflict becomes a failure.
 func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults func(*commitBatch) error) (err error) {
 	var publications []*publish.Publication
-	var decoder *outcomeDecoder
+	var decoder *metadatapb.ResultDecoder
 	for index := range batch.commits {
 		c := &batch.commits[index]
 		if c.publication = nil; !c.outcome.GetHasFiles() {
 			continue
 		}
 		if decoder == nil {
-			decoder, publications = new(outcomeDecoder), make([]*publish.Publication, 0, len(batch.commits))
+			decoder, publications = new(metadatapb.ResultDecoder), make([]*publish.Publication, 0, len(batch.commits))
 		}
 		if c.publication, err = r.newPublication(stage, c, decoder); err != nil {
 			return err
@@ -48,27 +48,25 @@ func (r *runner) commitWithFiles(stage uint32, batch *commitBatch, commitResults
 		return err
 	}
 	batch.commits = append(ready, others...)
-	if err := r.finishReservations(batch.commits); err != nil || !slices.ContainsFunc(others, commit.isBusy) {
+	// Links take no credit, so the shard's next batch need not wait for them.
+	r.post(func() { r.machine.commitQueues[batch.shard].inFlightCount-- })
+	err = r.finishReservations(batch.commits)
+	r.post(func() { r.machine.commitQueues[batch.shard].inFlightCount++ })
+	if err != nil || !slices.ContainsFunc(others, commit.isBusy) {
 		return err
 	}
 	// The jitter separates two jobs that have each reserved some of the same keys.
 	return wait.Sleep(r.ctx, retry.AddJitter(reservationRetryDelay))
 }
 
-// outcomeDecoder is reused for the outcomes with files of one batch.
-type outcomeDecoder struct {
-	metadatapb.ResultDecoder
-	metadatapb.FileDecoder
-}
-
-func (r *runner) newPublication(stage uint32, c *commit, decoder *outcomeDecoder) (*publish.Publication, error) {
+func (r *runner) newPublication(stage uint32, c *commit, decoder *metadatapb.ResultDecoder) (*publish.Publication, error) {
 	result, err := decoder.DecodeResult(c.outcome.Result)
 	if err != nil {
 		return nil, err
 	}
 	publication, err := r.publisher.NewPublication(stage, result.Task, result.Body)
 	if publication != nil && c.keeper != nil {
-		err = publication.AddUnlinkedFiles(&decoder.FileDecoder, c.outcome.UnlinkedFiles, c.keeper.id)
+		err = publication.AddUnlinkedFiles(c.outcome.UnlinkedFiles, c.keeper.id)
 	}
 	return publication, err
 }
