@@ -38,6 +38,11 @@ A change of the copy count needs a scan of all records, and a new leader does no
 - *Each process scans once, when it first leads* (chosen), at 50,000 rows/s: six minutes for a shard of a
   300-million-object cluster. It doubles as a weekly audit. A marker is the next step if that load shows after a failover.
 
+It did show: a metadata host of a loaded cluster without any fault spent 8% of its CPU on a scan of the records, eight minutes after the start. Two guesses were wrong. A start does not change the policy,
+and hedged writes do not keep the scan repeating, because a record names no surplus copy; a local run with pauses under load logged no repeated pass. What remains is that a node scans each shard when it first leads it,
+and leadership also moves without a fault. A row was charged 1.25 µs of credit for about 5. It now costs 5, and the scan reads 10,000 rows/s while the map asks for no more copies than every write makes.
+It then lasts 31 minutes for such a shard, at 5% of a core instead of 25%. The marker is still not built.
+
 ## Storms
 
 A site that is out looks like 600 lost nodes. So a node is lost only while at most one node, or 5%, of its site is down.

@@ -22,8 +22,10 @@ const (
 	minRescanInterval     = 2 * time.Second
 	maxEvacuationInterval = 10 * time.Minute
 	maxAuditInterval      = 7 * 24 * time.Hour
-	// auditRowsPerSecond limits a scan of all records of one shard.
-	auditRowsPerSecond = 50_000
+	// auditRowsPerSecond limits a scan of all records of one shard. routineAuditRowsPerSecond applies while the map
+	// asks for no more copies than every write makes.
+	auditRowsPerSecond        = 50_000
+	routineAuditRowsPerSecond = 10_000
 	// evacuationMovesPerSecond limits the moves off one node, unless the bandwidth is above its default. Its copies are
 	// all read from its ten or so partners, however large the cluster is.
 	evacuationMovesPerSecond = 5000
@@ -217,10 +219,17 @@ func (w *shardWorker) selectAuditPass() func(context.Context) scanResult {
 	}
 }
 
+func selectAuditRate(clusterMap *cluster.Map) float64 {
+	if clusterMap.HasLoneSite() || clusterMap.GetJoiningSite() != "" || len(clusterMap.ListBucketsWithSecondCopies()) > 0 {
+		return auditRowsPerSecond
+	}
+	return routineAuditRowsPerSecond
+}
+
 func (w *shardWorker) auditRecords(ctx context.Context, cursor []byte, visit pageVisitor) error {
 	var rows pacer
 	return w.objects.Metadata.ScanRecordsFrom(ctx, w.shardID, cursor, func(page []*metadatapb.BlobRecord) error {
-		if err := rows.waitForTurn(ctx, int64(len(page)), auditRowsPerSecond); err != nil {
+		if err := rows.waitForTurn(ctx, int64(len(page)), selectAuditRate(w.objects.Member.GetMap())); err != nil {
 			return err
 		}
 		return visit(page)

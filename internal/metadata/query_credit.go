@@ -13,6 +13,9 @@ import (
 // lookupRowDuration is the CPU time of a row that needs a point lookup, such as a copy's owner. Only one replica reads it.
 const lookupRowDuration = 16 * time.Microsecond
 
+// blobRowDuration is that of a row of TABLE_BLOBS, which is rarely cached, and is decoded and encoded again.
+const blobRowDuration = 5 * time.Microsecond
+
 const (
 	scannedRowsPerCredit = int(credit.CostDuration / shard.ScannedRowCost)
 	// maxEstimatedCost bounds the cost with which a page is admitted. It lets six pages run at once.
@@ -79,6 +82,10 @@ func computeQueryCost(query *metadatapb.Query, rowCount int) int {
 	switch query.Operation.(type) {
 	case *metadatapb.Query_ScanCopies, *metadatapb.Query_ClassifyCopies:
 		rowDuration = lookupRowDuration
+	case *metadatapb.Query_ScanTable:
+		if query.GetScanTable() == metadatapb.Table_TABLE_BLOBS {
+			rowDuration = blobRowDuration
+		}
 	}
 	return int(time.Duration(rowCount) * rowDuration / credit.CostDuration)
 }
