@@ -28,10 +28,14 @@ type EncodedTask struct {
 	input   []byte
 }
 
-// MarshalTask returns the encoded jobpb.Task, in memory of its own.
-func (t *EncodedTask) MarshalTask() []byte {
+// GetEncodedSize returns the number of bytes that AppendTask appends.
+func (t *EncodedTask) GetEncodedSize() int {
 	const tagSize = 1 + 2 + 2
-	encoded := make([]byte, 0, tagSize+protowire.SizeBytes(len(t.input))+protowire.SizeVarint(uint64(t.Shard))+protowire.SizeVarint(t.ordinal))
+	return tagSize + protowire.SizeBytes(len(t.input)) + protowire.SizeVarint(uint64(t.Shard)) + protowire.SizeVarint(t.ordinal)
+}
+
+// AppendTask appends the encoded jobpb.Task.
+func (t *EncodedTask) AppendTask(encoded []byte) []byte {
 	encoded = protowire.AppendBytes(protowire.AppendTag(encoded, taskInputField, protowire.BytesType), t.input)
 	encoded = protowire.AppendVarint(protowire.AppendTag(encoded, taskShardField, protowire.VarintType), uint64(t.Shard))
 	return protowire.AppendVarint(protowire.AppendTag(encoded, taskOrdinalField, protowire.VarintType), t.ordinal)

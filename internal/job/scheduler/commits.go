@@ -160,8 +160,7 @@ func (m *machine) handleBatch(batch *commitBatch) {
 			}
 		}
 		if c.status == commitDone {
-			m.unfinishedSize -= c.task.estimateSize()
-			c.task.payload, c.task.failure, c.task.state = nil, nil, taskFinished // A queue may still hold the task.
+			m.unfinishedSize -= c.task.releaseMemory()
 			m.unfinishedCount--
 			m.counts.add(c.outcome)
 			m.stderr.Add(c.outcome)

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -37,12 +38,12 @@ func (s *inputStream) scanPages(ctx context.Context) (hasMore bool, err error) {
 }
 
 func (s *inputStream) addEncodedPage(tasks []jobplan.EncodedTask) (continues bool, err error) {
-	for index := range tasks {
-		if encoded := &tasks[index]; len(s.finished) == 0 || !s.finished.hasKey(encoded.GetRowKey(s.runner.initial.Plan)) {
-			s.listed = append(s.listed, newEncodedTask(encoded))
-		}
+	inputCount := len(tasks)
+	if len(s.finished) > 0 {
+		tasks = slices.DeleteFunc(tasks, func(encoded jobplan.EncodedTask) bool { return s.finished.hasKey(encoded.GetRowKey(s.runner.initial.Plan)) })
 	}
-	return s.finishPage(len(tasks))
+	s.listed = appendEncodedTasks(s.listed, tasks)
+	return s.finishPage(inputCount)
 }
 
 func (s *inputStream) addPage(tasks []*jobpb.Task) (continues bool, err error) {

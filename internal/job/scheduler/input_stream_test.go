@@ -76,9 +76,9 @@ func TestEncodedTasksEqualDecodedOnes(t *testing.T) {
 			require.NoError(t, err)
 			_, err = jobplan.NewInputScan(records, plan, shard).ScanEncodedPages(t.Context(), func(tasks []jobplan.EncodedTask) (bool, error) {
 				for index := range tasks {
-					actual, actualKeys = append(actual, newEncodedTask(&tasks[index])), append(actualKeys, tasks[index].GetRowKey(plan))
+					actualKeys = append(actualKeys, tasks[index].GetRowKey(plan))
 				}
-				encodedCount += len(tasks)
+				actual, encodedCount = appendEncodedTasks(actual, tasks), encodedCount+len(tasks)
 				return true, nil
 			}, collectDecoded(&actual, &actualKeys))
 			require.NoError(t, err)

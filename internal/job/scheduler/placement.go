@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
-	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -33,16 +32,6 @@ func newTaskSpec(task *jobpb.Task) taskSpec {
 // preferred for a large input. A repeated job then finds it in that node's page cache.
 func (s *taskSpec) setHolder(index int, node uint32, checksum uint64) {
 	s.holders[(uint64(index)+checksum>>1)%uint64(len(s.holders))] = rpc.NodeID(node)
-}
-
-// newEncodedTask is newTask and newTaskSpec for a task that is not decoded.
-func newEncodedTask(encoded *jobplan.EncodedTask) *task {
-	t := new(task)
-	t.payload, t.holders, t.size, t.shard = encoded.MarshalTask(), t.holderStorage[:encoded.CopyCount], encoded.Size, encoded.Shard
-	for index := range t.holders {
-		t.setHolder(index, encoded.Nodes[index], encoded.Checksum)
-	}
-	return t
 }
 
 // newTask lets a goroutine other than the loop's allocate all that a task normally needs, in one piece of memory.

@@ -38,6 +38,8 @@ type taskSpec struct {
 type task struct {
 	taskSpec
 	attempts []*attempt
+	// chunk is nil if the task has an allocation of its own.
+	chunk *taskChunk
 	// These save the loop allocations and cache misses. The first two are the usual storage of holders and attempts.
 	holderStorage  [2]rpc.NodeID
 	attemptStorage [1]*attempt
