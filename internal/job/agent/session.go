@@ -124,6 +124,7 @@ type jobState struct {
 	responseDeadline time.Time
 	heartbeat        sessionHeartbeat
 	outcomes         []*jobpb.Outcome
+	packsOutcomes    bool
 	started          []uint64
 	reportedWindow   int
 	minReportDelay   time.Duration
@@ -305,7 +306,7 @@ func (a *Agent) handleExchange(from rpc.NodeID, request *jobpb.ExchangeRequest, 
 	for _, shard := range request.RejectingShards {
 		a.config.Objects.Metadata.CheckWriter(shard)
 	}
-	if request.SharesHeartbeats {
+	if j.packsOutcomes = request.AcceptsPlainOutcomes; request.SharesHeartbeats {
 		j.heartbeat.scheduler = from
 	}
 	if j.heldReply != nil {
@@ -419,6 +420,9 @@ func (a *Agent) sendResponse(j *jobState) {
 	response.TaskIntervalUs = uint32(min(j.meanDuration/time.Duration(max(1, j.runningCount)), time.Hour).Microseconds())
 	if j.waiting != "" && time.Since(j.waitingSince) < waitingLifetime {
 		response.Waiting = j.waiting
+	}
+	if j.packsOutcomes {
+		response.PackPlainOutcomes()
 	}
 	j.heldReply(response, nil)
 	j.heldReply, j.outcomes, j.started = nil, nil, nil

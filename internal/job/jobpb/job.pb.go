@@ -3020,10 +3020,12 @@ type ExchangeRequest struct {
 	// The room for hidden outputs. Unset if the submitter has no quota.
 	IntermediateQuota *OutputQuota `protobuf:"bytes,31,opt,name=intermediate_quota,json=intermediateQuota,proto3" json:"intermediate_quota,omitempty"`
 	// The scheduler takes a response of any session as a heartbeat of all its sessions with the agent. Version 4 neither sets nor reads it.
-	SharesHeartbeats bool        `protobuf:"varint,150,opt,name=shares_heartbeats,json=sharesHeartbeats,proto3" json:"shares_heartbeats,omitempty"`
-	Init             *InitResult `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	SharesHeartbeats bool `protobuf:"varint,150,opt,name=shares_heartbeats,json=sharesHeartbeats,proto3" json:"shares_heartbeats,omitempty"`
+	// The response may have plain_attempts. Version 4 neither sets nor reads it.
+	AcceptsPlainOutcomes bool        `protobuf:"varint,151,opt,name=accepts_plain_outcomes,json=acceptsPlainOutcomes,proto3" json:"accepts_plain_outcomes,omitempty"`
+	Init                 *InitResult `protobuf:"bytes,90,opt,name=init,proto3" json:"init,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ExchangeRequest) Reset() {
@@ -3129,6 +3131,13 @@ func (x *ExchangeRequest) GetIntermediateQuota() *OutputQuota {
 func (x *ExchangeRequest) GetSharesHeartbeats() bool {
 	if x != nil {
 		return x.SharesHeartbeats
+	}
+	return false
+}
+
+func (x *ExchangeRequest) GetAcceptsPlainOutcomes() bool {
+	if x != nil {
+		return x.AcceptsPlainOutcomes
 	}
 	return false
 }
@@ -3303,10 +3312,14 @@ func (x *Outcome) GetInit() *InitResult {
 
 // ExchangeResponse is a bare acknowledgement if window is zero.
 type ExchangeResponse struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	Outcomes        []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
-	StartedAttempts []uint64               `protobuf:"varint,2,rep,packed,name=started_attempts,json=startedAttempts,proto3" json:"started_attempts,omitempty"`
-	RunningCount    uint32                 `protobuf:"varint,3,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Outcomes []*Outcome             `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
+	// The columns of further outcomes, which have succeeded and have only these fields.
+	PlainAttempts    []uint64 `protobuf:"varint,11,rep,packed,name=plain_attempts,json=plainAttempts,proto3" json:"plain_attempts,omitempty"`
+	PlainDurationsUs []int64  `protobuf:"varint,12,rep,packed,name=plain_durations_us,json=plainDurationsUs,proto3" json:"plain_durations_us,omitempty"`
+	PlainResults     [][]byte `protobuf:"bytes,13,rep,name=plain_results,json=plainResults,proto3" json:"plain_results,omitempty"`
+	StartedAttempts  []uint64 `protobuf:"varint,2,rep,packed,name=started_attempts,json=startedAttempts,proto3" json:"started_attempts,omitempty"`
+	RunningCount     uint32   `protobuf:"varint,3,opt,name=running_count,json=runningCount,proto3" json:"running_count,omitempty"`
 	// How many attempts of the job the agent accepts: queued, running and storing their outputs.
 	Window uint32 `protobuf:"varint,4,opt,name=window,proto3" json:"window,omitempty"`
 	// The mean time between the ends of two tasks on the busy node, or zero if it is unknown.
@@ -3359,6 +3372,27 @@ func (*ExchangeResponse) Descriptor() ([]byte, []int) {
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
 	if x != nil {
 		return x.Outcomes
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetPlainAttempts() []uint64 {
+	if x != nil {
+		return x.PlainAttempts
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetPlainDurationsUs() []int64 {
+	if x != nil {
+		return x.PlainDurationsUs
+	}
+	return nil
+}
+
+func (x *ExchangeResponse) GetPlainResults() [][]byte {
+	if x != nil {
+		return x.PlainResults
 	}
 	return nil
 }
@@ -4624,7 +4658,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x04task\x18\x02 \x01(\fR\x04task\x12\x16\n" +
 	"\x06remote\x18\x03 \x01(\bR\x06remote\x12\x1a\n" +
 	"\boverflow\x18\x04 \x01(\bR\boverflow\x12&\n" +
-	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\x94\x04\n" +
+	"\x0fmax_piece_count\x18\x05 \x01(\rR\rmaxPieceCount\"\xcb\x04\n" +
 	"\x0fExchangeRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -4636,7 +4670,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0freport_delay_ms\x18\a \x01(\rR\rreportDelayMs\x12:\n" +
 	"\foutput_quota\x18\x1e \x01(\v2\x17.mobula.job.OutputQuotaR\voutputQuota\x12F\n" +
 	"\x12intermediate_quota\x18\x1f \x01(\v2\x17.mobula.job.OutputQuotaR\x11intermediateQuota\x12,\n" +
-	"\x11shares_heartbeats\x18\x96\x01 \x01(\bR\x10sharesHeartbeats\x12*\n" +
+	"\x11shares_heartbeats\x18\x96\x01 \x01(\bR\x10sharesHeartbeats\x125\n" +
+	"\x16accepts_plain_outcomes\x18\x97\x01 \x01(\bR\x14acceptsPlainOutcomes\x12*\n" +
 	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\"\x9e\x04\n" +
 	"\aOutcome\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\x04R\aattempt\x12+\n" +
@@ -4656,9 +4691,12 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0eunlinked_files\x186 \x01(\fR\runlinkedFiles\x12\x1f\n" +
 	"\vis_retained\x18\x15 \x01(\bR\n" +
 	"isRetained\x12*\n" +
-	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\xb7\x03\n" +
+	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04initJ\x04\b \x10!\"\xb1\x04\n" +
 	"\x10ExchangeResponse\x12/\n" +
-	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12)\n" +
+	"\boutcomes\x18\x01 \x03(\v2\x13.mobula.job.OutcomeR\boutcomes\x12%\n" +
+	"\x0eplain_attempts\x18\v \x03(\x04R\rplainAttempts\x12,\n" +
+	"\x12plain_durations_us\x18\f \x03(\x03R\x10plainDurationsUs\x12#\n" +
+	"\rplain_results\x18\r \x03(\fR\fplainResults\x12)\n" +
 	"\x10started_attempts\x18\x02 \x03(\x04R\x0fstartedAttempts\x12#\n" +
 	"\rrunning_count\x18\x03 \x01(\rR\frunningCount\x12\x16\n" +
 	"\x06window\x18\x04 \x01(\rR\x06window\x12(\n" +

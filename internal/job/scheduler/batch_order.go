@@ -4,9 +4,17 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+	"sync"
 
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
+
+type sortBuffers struct {
+	rowKeys  [maxBatchResultCount][]byte
+	sortKeys [maxBatchResultCount]uint64
+}
+
+var sortBufferPool = sync.Pool{New: func() any { return new(sortBuffers) }}
 
 // sortCommits sorts the batch by row key, as its shard requires. Every commit has its outcome.
 //
@@ -14,10 +22,13 @@ import (
 // compared only where those bytes are equal.
 func (b *commitBatch) sortCommits() {
 	const indexBitCount, indexMask = 16, 1<<16 - 1
-	rowKeys, sorted := make([][]byte, len(b.commits)), make([]uint64, len(b.commits))
+	buffers := sortBufferPool.Get().(*sortBuffers)
+	defer sortBufferPool.Put(buffers)
+	rowKeys, sorted := buffers.rowKeys[:len(b.commits)], buffers.sortKeys[:len(b.commits)]
+	defer clear(rowKeys)
 	prefixSize := metadatapb.MaxMutationSize
 	for index := range b.commits {
-		rowKey := metadatapb.PeekResultTask(b.commits[index].outcome.Result)
+		rowKey := metadatapb.PeekResultTask(b.commits[index].result)
 		rowKeys[index], prefixSize = rowKey, min(prefixSize, len(rowKey))
 		for !bytes.Equal(rowKey[:prefixSize], rowKeys[0][:prefixSize]) {
 			prefixSize--
@@ -37,8 +48,12 @@ func (b *commitBatch) sortCommits() {
 			start = end
 		}
 	}
-	unsorted := slices.Clone(b.commits)
-	for index, sortKey := range sorted {
-		b.commits[index] = unsorted[sortKey&indexMask]
+	// Each cycle of the permutation moves in place. A commit that has arrived has its own index in sorted.
+	for start := range sorted {
+		first, index := b.commits[start], start
+		for source := int(sorted[index] & indexMask); source != start; source = int(sorted[index] & indexMask) {
+			b.commits[index], sorted[index], index = b.commits[source], uint64(index), source
+		}
+		b.commits[index], sorted[index] = first, uint64(index)
 	}
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -25,11 +24,11 @@ func TestCommitsAreSortedByRowKey(t *testing.T) {
 			}
 			encoded, err := (&metadatapb.NewResult{Task: rowKey}).MarshalVT()
 			require.NoError(t, err)
-			batch.commits, expected = append(batch.commits, commit{outcome: &jobpb.Outcome{Result: encoded}}), append(expected, string(rowKey))
+			batch.commits, expected = append(batch.commits, commit{result: encoded}), append(expected, string(rowKey))
 		}
 		batch.sortCommits()
 		for _, c := range batch.commits {
-			actual = append(actual, string(metadatapb.PeekResultTask(c.outcome.Result)))
+			actual = append(actual, string(metadatapb.PeekResultTask(c.result)))
 		}
 		slices.Sort(expected)
 		require.Equal(t, expected, actual)

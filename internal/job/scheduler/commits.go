@@ -41,8 +41,9 @@ const (
 // commit is a task's result on its way to the shard.
 type commit struct {
 	task *task
-	// outcome is nil for task.failure, until the batch is built.
+	// outcome is nil for task.failure, until the batch is built. result is the encoded metadatapb.NewResult that is sent.
 	outcome *jobpb.Outcome
+	result  []byte
 	// keeper, unless nil, retains the result until the attempt is revoked in session.
 	keeper  *node
 	session uint64
@@ -51,7 +52,7 @@ type commit struct {
 	status      commitStatus
 }
 
-func (c *commit) estimateSize() int { return max(len(c.outcome.GetResult()), len(c.task.payload)) }
+func (c *commit) estimateSize() int { return max(len(c.result), len(c.task.payload)) }
 
 // commitBatch belongs to its sender from flush until handleBatch.
 type commitBatch struct {
@@ -74,14 +75,10 @@ func (m *machine) failTask(t *task, failure *jobpb.Failure) {
 
 // acceptResult makes the result of a removed attempt the only candidate of its task.
 func (m *machine) acceptResult(a *attempt, outcome *jobpb.Outcome) {
-	a.node.finishedCount, a.node.declineBackoff = a.node.finishedCount+1, 0
-	m.sampleCount, m.lastResultAt = m.sampleCount+1, m.now
-	m.sampleSize += a.task.size
-	m.sampleDuration += time.Duration(outcome.DurationUs) * time.Microsecond
 	for len(a.task.attempts) > 0 {
 		m.revokeAttempt(a.task.attempts[0])
 	}
-	c := commit{task: a.task, outcome: outcome}
+	c := commit{task: a.task, outcome: outcome, result: outcome.Result}
 	if outcome.IsRetained {
 		c.keeper, c.session = a.node, a.node.session
 		a.node.retainedCount++

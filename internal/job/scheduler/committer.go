@@ -66,7 +66,7 @@ func (r *runner) commitResults(stage uint32, batch *commitBatch) error {
 	request, bucket := jobresult.NewResultBatch(plan, stage, r.initial.Epoch)
 	request.Results = make([][]byte, len(batch.commits))
 	for index, c := range batch.commits {
-		request.Results[index] = c.outcome.Result
+		request.Results[index] = c.result
 	}
 	if current := r.objects.Member.GetMap().GetBucketByID(bucket.Id); current.GetGeneration() > bucket.Generation {
 		bucket = current
@@ -126,7 +126,7 @@ func (c *commit) replaceResult(plan *jobpb.Plan, failure *jobpb.Failure) error {
 	}
 	outcome, err := jobresult.NewOutcome(plan, &decoded, &jobpb.Result{Failure: failure}, &metadatapb.NewResult{})
 	if err == nil {
-		outcome.Attempt, c.outcome = c.outcome.GetAttempt(), outcome
+		outcome.Attempt, c.outcome, c.result = c.outcome.GetAttempt(), outcome, outcome.Result
 	}
 	return err
 }

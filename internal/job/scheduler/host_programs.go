@@ -101,10 +101,10 @@ func (r *runner) persistHostPrograms(batch *commitBatch) error {
 	bodySuffix, err := (&jobpb.Result{HostPrograms: programs}).MarshalVT()
 	for index := 0; index < len(batch.commits) && err == nil; index++ {
 		var result metadatapb.NewResult
-		if outcome := batch.commits[index].outcome; outcome != nil {
-			if err = result.UnmarshalVTUnsafe(outcome.Result); err == nil {
+		if c := &batch.commits[index]; c.outcome != nil {
+			if err = result.UnmarshalVTUnsafe(c.result); err == nil {
 				result.Body = slices.Concat(result.Body, bodySuffix)
-				outcome.Result, err = result.MarshalVT()
+				c.result, err = result.MarshalVT()
 			}
 		}
 	}

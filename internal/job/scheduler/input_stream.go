@@ -40,7 +40,9 @@ func (s *inputStream) scanPages(ctx context.Context) (hasMore bool, err error) {
 func (s *inputStream) addEncodedPage(tasks []jobplan.EncodedTask) (continues bool, err error) {
 	inputCount := len(tasks)
 	if len(s.finished) > 0 {
-		tasks = slices.DeleteFunc(tasks, func(encoded jobplan.EncodedTask) bool { return s.finished.hasKey(encoded.GetRowKey(s.runner.initial.Plan)) })
+		tasks = slices.DeleteFunc(tasks, func(encoded jobplan.EncodedTask) bool {
+			return s.finished.hasKey(encoded.GetRowKey(s.runner.initial.Plan))
+		})
 	}
 	s.listed = appendEncodedTasks(s.listed, tasks)
 	return s.finishPage(inputCount)

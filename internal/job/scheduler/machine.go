@@ -221,7 +221,7 @@ func (m *machine) handleResponse(id rpc.NodeID, session uint64, response *jobpb.
 			m.handleStart(a)
 		}
 	}
-	for _, outcome := range m.acceptSoleResults(n, response.Outcomes) {
+	for _, outcome := range m.acceptPlainOutcomes(n, response) {
 		if a := n.attempts.find(outcome.Attempt); a != nil {
 			m.handleOutcome(a, outcome)
 		}
@@ -243,25 +243,28 @@ func (m *machine) handleStart(a *attempt) {
 	}
 }
 
-// acceptSoleResults is handleOutcome for the results of tasks that have no other attempt, with one pass over the node's
-// attempts. It returns the other outcomes.
-func (m *machine) acceptSoleResults(n *node, outcomes []*jobpb.Outcome) (others []*jobpb.Outcome) {
-	n.attempts.prefetchTasks(len(outcomes))
-	nextIndex, end := 0, 0
-	for _, outcome := range outcomes {
-		index, isFound := n.attempts.search(outcome.Attempt, nextIndex)
+// plainOutcome stands for each plain outcome in its commit. It is never modified.
+var plainOutcome = &jobpb.Outcome{Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED}
+
+// acceptPlainOutcomes is handleOutcome for those of tasks that have no other attempt, with one pass over the node's
+// attempts. It returns all other outcomes of response.
+func (m *machine) acceptPlainOutcomes(n *node, response *jobpb.ExchangeResponse) (others []*jobpb.Outcome) {
+	n.attempts.prefetchTasks(len(response.PlainAttempts) + len(response.Outcomes))
+	others, nextIndex, end := response.Outcomes, 0, 0
+	for row, id := range response.PlainAttempts {
+		index, isFound := n.attempts.search(id, nextIndex)
 		if !isFound || n.attempts[index].attempt == nil {
 			continue
 		}
 		a := n.attempts[index].attempt
-		hasResult := outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED || outcome.Kind == jobpb.OutcomeKind_OUTCOME_KIND_FAILED
-		if nextIndex = index + 1; !hasResult || len(a.task.attempts) > 1 {
-			others = append(others, outcome)
+		if nextIndex = index + 1; len(a.task.attempts) > 1 {
+			others = append(others, response.GetPlainOutcome(row))
 			continue
 		}
 		n.attempts[index].attempt, a.task.attempts, end = nil, a.task.attempts[:0], max(end, nextIndex)
 		m.budget.count -= a.getCharge()
-		m.acceptResult(a, outcome)
+		m.recordSample(a, response.PlainDurationsUs[row])
+		m.queueCommit(commit{task: a.task, outcome: plainOutcome, result: response.PlainResults[row]})
 	}
 	if n.attempts.removeEnded(end); end > 0 && len(n.attempts) == 0 {
 		n.idleSince = m.now
@@ -269,11 +272,20 @@ func (m *machine) acceptSoleResults(n *node, outcomes []*jobpb.Outcome) (others 
 	return others
 }
 
+// recordSample takes an attempt that has a result.
+func (m *machine) recordSample(a *attempt, durationUs int64) {
+	a.node.finishedCount, a.node.declineBackoff = a.node.finishedCount+1, 0
+	m.sampleCount, m.lastResultAt = m.sampleCount+1, m.now
+	m.sampleSize += a.task.size
+	m.sampleDuration += time.Duration(durationUs) * time.Microsecond
+}
+
 func (m *machine) handleOutcome(a *attempt, outcome *jobpb.Outcome) {
 	t := a.task
 	m.removeAttempt(a)
 	switch outcome.Kind {
 	case jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED, jobpb.OutcomeKind_OUTCOME_KIND_FAILED:
+		m.recordSample(a, outcome.DurationUs)
 		m.acceptResult(a, outcome)
 		return
 	case jobpb.OutcomeKind_OUTCOME_KIND_REPLACED:

@@ -58,6 +58,9 @@ func (q fifo) prefetchTasks() {
 func (l attemptList) prefetchTasks(count int) {
 	var loaded prefetcher
 	for _, entry := range l[:min(len(l), count)] {
+		loaded.sum += uint64(entry.since)
+	}
+	for _, entry := range l[:min(len(l), count)] {
 		loaded.loadTask(entry.task)
 	}
 	loaded.finish()
@@ -66,9 +69,7 @@ func (l attemptList) prefetchTasks(count int) {
 func (b *commitBatch) prefetchTasks() {
 	var loaded prefetcher
 	for index := range b.commits {
-		c := &b.commits[index]
-		loaded.loadTask(c.task)
-		loaded.sum += uint64(c.outcome.GetKind()) + uint64(len(c.outcome.GetStderrLastLine())) + uint64(len(c.outcome.GetResult()))
+		loaded.loadTask(b.commits[index].task)
 	}
 	loaded.finish()
 }
@@ -76,11 +77,7 @@ func (b *commitBatch) prefetchTasks() {
 func (b *commitBatch) prefetchResults() {
 	var loaded prefetcher
 	for index := range b.commits {
-		outcome := b.commits[index].outcome
-		loaded.sum += uint64(outcome.GetKind()) + uint64(len(outcome.GetResult()))
-	}
-	for index := range b.commits {
-		loaded.loadBytes(b.commits[index].outcome.GetResult())
+		loaded.loadBytes(b.commits[index].result)
 	}
 	loaded.finish()
 }

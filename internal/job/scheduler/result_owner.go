@@ -12,11 +12,13 @@ import (
 // takes that name from the scheduler, and would otherwise let an agent decide another node's write.
 func areResultsOfNode(response *jobpb.ExchangeResponse, node rpc.NodeID) bool {
 	var decoder metadatapb.ResultDecoder
-	return !slices.ContainsFunc(response.Outcomes, func(outcome *jobpb.Outcome) bool {
-		if !metadatapb.MayHaveProgress(outcome.Result) {
+	isForeign := func(encoded []byte) bool {
+		if !metadatapb.MayHaveProgress(encoded) {
 			return false
 		}
-		result, err := decoder.DecodeResult(outcome.Result)
+		result, err := decoder.DecodeResult(encoded)
 		return err != nil || result.Progress != nil && result.Node != uint32(node)
-	})
+	}
+	return !slices.ContainsFunc(response.PlainResults, isForeign) &&
+		!slices.ContainsFunc(response.Outcomes, func(outcome *jobpb.Outcome) bool { return isForeign(outcome.Result) })
 }

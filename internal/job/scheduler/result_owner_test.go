@@ -15,4 +15,5 @@ func TestResultWithAnotherNodesTicketIsRefused(t *testing.T) {
 	response := &jobpb.ExchangeResponse{Outcomes: []*jobpb.Outcome{{}, {Result: encoded}}}
 	require.True(t, areResultsOfNode(response, 1))
 	require.False(t, areResultsOfNode(response, 2))
+	require.False(t, areResultsOfNode(&jobpb.ExchangeResponse{PlainResults: [][]byte{encoded}}, 2))
 }

@@ -291,14 +291,15 @@ func (r *runner) sendExchange(sent exchange, outputQuota, intermediateQuota *job
 	}
 	// A session has its own timeout. The pings of its first request close a connection that has gone silent.
 	session, method := request.Session, exchangeWithoutPings
-	request.IntermediateQuota, request.Init, request.SharesHeartbeats = intermediateQuota, r.initResult.Load(), true
+	request.IntermediateQuota, request.Init = intermediateQuota, r.initResult.Load()
+	request.SharesHeartbeats, request.AcceptsPlainOutcomes = true, true
 	if request.JobId, request.Epoch, request.OutputQuota = r.initial.Plan.Id, r.initial.Epoch, outputQuota; sent.opensSession {
 		request.Plan, method = r.initial.Plan, job.ExchangeMethod
 	}
 	sent.prefetchPayloads()
 	start, assignmentCount := time.Now(), len(request.Assignments)
 	method.Start(transport, node, request, func(response *jobpb.ExchangeResponse, err error) {
-		if err != nil || !areResultsOfNode(response, node) {
+		if err != nil || !response.HasEqualColumns() || !areResultsOfNode(response, node) {
 			response = nil
 		} else {
 			r.responses.getCounter(node).Add(1)

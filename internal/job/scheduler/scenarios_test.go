@@ -322,6 +322,7 @@ func BenchmarkMillionTasks(b *testing.B) {
 				for _, assignment := range sent.request.Assignments {
 					response.Outcomes = append(response.Outcomes, &jobpb.Outcome{Attempt: assignment.Attempt, Kind: jobpb.OutcomeKind_OUTCOME_KIND_SUCCEEDED})
 				}
+				response.PackPlainOutcomes()
 				measureLoop(func() { m.handleResponse(sent.node, sent.request.Session, response) })
 			}
 		}

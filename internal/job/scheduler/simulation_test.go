@@ -273,6 +273,9 @@ func (s *simulation) stepAgent(agent *simulatedAgent) {
 		response.Window, response.RunningCount = uint32(s.windowPerSlot*agent.slotCount), uint32(len(agent.running))
 		response.TaskIntervalUs = uint32(min(time.Hour, s.taskDuration*agent.slowdown/time.Duration(agent.slotCount)).Microseconds())
 		response.Fault, response.Preparation = agent.fault, agent.preparation
+		if agent.id%4 != 0 { // The others have version 4.
+			response.PackPlainOutcomes()
+		}
 		s.respond(agent, agent.session, response)
 		agent.isHolding, agent.response = false, &jobpb.ExchangeResponse{}
 	}

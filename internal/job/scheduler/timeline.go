@@ -49,8 +49,11 @@ func (t *timeline) recordExchange(node *clusterpb.Node, start time.Time, assignm
 	if assignmentCount > 0 {
 		t.addSpan(spanKey{"assign", node.GetName()}, span{start, start, assignmentCount, 0})
 	}
-	if outcomes := response.GetOutcomes(); len(outcomes) > 0 {
-		reported := span{start: time.Now(), end: time.Now(), count: len(outcomes)}
+	if outcomes := response.GetOutcomes(); len(outcomes)+len(response.GetPlainAttempts()) > 0 {
+		reported := span{start: time.Now(), end: time.Now(), count: len(outcomes) + len(response.PlainAttempts)}
+		for _, durationUs := range response.PlainDurationsUs {
+			reported.duration += time.Duration(durationUs) * time.Microsecond
+		}
 		for _, outcome := range outcomes {
 			reported.duration += time.Duration(outcome.DurationUs) * time.Microsecond
 		}
