@@ -22,7 +22,9 @@ The runner computes the CRC-64, because a sandbox keeps the mounts of its start,
 | **Each session reports a job's programs once, before the outcomes that depend on them** | Chosen. A second digest fails all unfinished tasks, as a failed `--init` does |
 | Run the task on another node | Nothing says which version is the right one |
 
-The accepted results then all have the first digests. A successor and a job that reuses them need those, so a commit waits until they are in the record. A checkpoint a second later would leave a gap.
+The accepted results then all have the first digests. A successor and a job that reuses them need those, so they are written to the record. A checkpoint a second later would leave a gap.
+At first a commit waited for that write, which cost each job a round trip. Now both travel together, and the results of those batches carry the digests that the record still lacks, up to 16.
+Putting the previous job's digests into the claim was rejected: a successor could not tell them from used ones, and would fail a job for an earlier update.
 Before format 5 is active the record has none, and nodes of version 4 report none.
 
 ## What is not compared
@@ -34,7 +36,6 @@ and cannot compare nodes. An image pins all of them.
 ## Cost
 
 A job on the host writes its record once more for each batch that follows new programs, normally once. Jobs in an image pay nothing.
-While a site is absent, that write keeps a result from reaching even a majority. If the scheduler dies then, a task of under a second runs again, since its node retains only longer ones' results.
 CPU time of the runner, three alternating runs on one core of a shared machine at a load average of 90, with the other changes of N796 to N824:
 
 | Task | Before, µs | After, µs |
