@@ -39,10 +39,10 @@ var (
 	jobNodeCount  = flag.Int("job-nodes", 24, "storage nodes of TestLargeJob")
 	jobInputCount = flag.Int("job-inputs", 2000, "inputs of TestLargeJob")
 	jobShardCount = flag.Uint("job-shards", 2, "shards of TestLargeJob")
-	jobScenarios  = flag.String("job-scenarios", "idle,files,stdout,slow-tasks,kill-scheduler,kill",
+	jobScenarios  = flag.String("job-scenarios", "idle,files,stdout,slow-tasks,stall:90ms,kill-scheduler,kill",
 		"the jobs of TestLargeJob, in order: idle, busy-witness, busy-host, files (with a busy host), idle-files, slow-tasks, "+
 			"stdout (outputs of 4 KB, which are then read over several networks), "+
-			"or kill-scheduler or kill with an optional delay, as in kill:200ms")
+			"or stall (of a storage node), kill-scheduler or kill with an optional delay, as in kill:200ms")
 	jobProfilePath = flag.String("job-profile", "", "file for a CPU profile of the last job of TestLargeJob, with the label role")
 )
 
@@ -53,6 +53,7 @@ const (
 	// busyUtilization leaves jobs only their minimum share of a metadata host.
 	idleUtilization, busyUtilization = 0.4, 0.8
 	killedStorageNodeCount           = 10
+	stallDuration                    = 700 * time.Millisecond
 	// namedFileSize is too large for an inline blob.
 	namedFileSize = blobpb.MaxInlineSize + 1
 )
@@ -267,8 +268,16 @@ func (c *largeCluster) runJob(scenario string, profile io.Writer) time.Duration 
 			victims = append(victims, m.Name)
 		}
 	}
+	delay, _ := time.ParseDuration(delayText)
+	if name == "stall" {
+		fault.Go(func() {
+			time.Sleep(delay)
+			_ = c.Pause("west-storage-1") // Neither call can fail.
+			time.Sleep(stallDuration)
+			_ = c.Resume("west-storage-1")
+		})
+	}
 	if victims != nil {
-		delay, _ := time.ParseDuration(delayText)
 		fault.Go(func() {
 			time.Sleep(delay)
 			c.recordEvent("kill")
