@@ -95,3 +95,13 @@ func TestEncodedTasksEqualDecodedOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestChunkIsChargedUntilItsLastTaskFinishes(t *testing.T) {
+	tasks := appendEncodedTasks(nil, make([]jobplan.EncodedTask, maxChunkTaskCount+1))
+	taskSize := tasks[0].estimateSize()
+	for _, finished := range tasks[1:maxChunkTaskCount] {
+		require.Zero(t, finished.releaseMemory())
+	}
+	require.Equal(t, taskSize, tasks[maxChunkTaskCount].releaseMemory())
+	require.Equal(t, maxChunkTaskCount*taskSize, tasks[0].releaseMemory())
+}
