@@ -10,8 +10,6 @@ import (
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/maintenance"
-	"github.com/mobula-store/mobula/internal/maintenance/topology"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // The default limit is 3 objects. The backup retains 4, and one node of a site has less than 3 free.
@@ -42,20 +40,20 @@ func TestBackupStaysCompleteWhileStorageNodesStartLate(t *testing.T) {
 	})
 }
 
-func TestKnownBugDeadNodeKeepsABackupOnAFullSite(t *testing.T) {
-	const name = "east-storage-2"
+func TestLostNodeKeepsNoBackupOnAFullSite(t *testing.T) {
 	f := newFixtureWithCapacity(t, 2, 4, maintenance.Config{})
-	f.StopNode(name)
+	f.StopNode("east-storage-2")
 	f.putLargeObjects(4)
 	_, err := f.client.BackUpMetadata(f.ctx, t.TempDir())
 	require.NoError(t, err)
 	f.deleteAllObjects()
 	time.Sleep(3 * time.Second) // The limit is checked every second.
-	_, err = f.client.PutObject(f.ctx, bucketName, "later", generateBytes(0, largeSize), client.PutOptions{})
-	testenv.ExpectBugIf(t, "N919", err != nil, "a write fails beside a backup's retained bytes: %v", err)
+	require.Equal(t, api.BackupComplete, f.readRecoveryStatus(t).Backups[0].State, "the node may only be rebooting")
 
-	f.applyChange((*topology.Administrator).DrainNode, name, api.ChangeRequest{Force: true})
+	f.setSetting(t, api.RepairDelaySetting, "1s")
 	f.waitUntil(func(c *assert.CollectT) {
-		assert.Equal(c, api.BackupOverLimit, f.readRecoveryStatus(c).Backups[0].State)
+		require.Equal(c, api.BackupOverLimit, f.readRecoveryStatus(c).Backups[0].State)
+		_, err = f.client.PutObject(f.ctx, bucketName, "later", generateBytes(0, largeSize), client.PutOptions{})
+		assert.NoError(c, err)
 	})
 }

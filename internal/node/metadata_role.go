@@ -200,7 +200,7 @@ func (n *Node) openMetadataRole(disk vfs.FS, requiresReadableLog bool, onFatalEr
 		return nil, errors.Join(fmt.Errorf("start the metadata shards: %w", err), role.host.Close())
 	}
 	role.controller = topology.StartController(n.Objects, role.control.IsLeader, n.config.ReplicaRebuildDelay, n.logger)
-	role.recovery = recovery.StartWorker(n.Objects, role.shards.IsLeader, n.logger)
+	role.recovery = recovery.StartWorker(n.Objects, role.shards.IsLeader, n.config.Maintenance.RepairDelay, n.logger)
 	return role, nil
 }
 

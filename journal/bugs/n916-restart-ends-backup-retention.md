@@ -8,6 +8,6 @@
 
 **Fix.** No shortage is concluded while an active storage node has not reported its space. A timeout was rejected: an outage can outlast any.
 
-**Cost.** A node that never returns after a restart suspends the default limit until it is drained or removed. See [N919](n919-dead-node-keeps-backup-retention.md).
+**Cost.** Many nodes that never return after a restart suspend the default limit until they are drained or removed. See [N919](n919-dead-node-keeps-backup-retention.md).
 
 **Test.** `TestBackupStaysCompleteWhileStorageNodesStartLate`.

@@ -15,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/invocation"
+	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
@@ -86,6 +87,7 @@ type retentionMonitor struct {
 	member  *cluster.Member
 	records *metadata.Client
 	logger  *slog.Logger
+	losses  maintenance.SingleLossDetector
 	// firstSeenTimes has the time at which this node first read each backup, so no two clocks are compared.
 	firstSeenTimes map[uint64]time.Time
 }
@@ -103,8 +105,9 @@ func (m *retentionMonitor) checkBackups(ctx context.Context, _ *metadatapb.Recov
 			m.firstSeenTimes[total.Id] = time.Now()
 		}
 	}
+	isLost := m.losses.FindLostNodes(m.member)
 	for _, total := range totals {
-		total.LimitBytes = computeLimit(m.member, total.Backup)
+		total.LimitBytes = computeLimitWithout(m.member, total.Backup, isLost)
 		switch planRetentionStep(total, len(states), time.Since(m.firstSeenTimes[total.Id])) {
 		case stepNone:
 		case stepEndAtLimit:

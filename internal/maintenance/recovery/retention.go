@@ -44,7 +44,7 @@ func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*ap
 	retention := &metadatapb.Backup{Id: id, UnixMs: time.Now().UnixMilli(), LimitBytes: unknownSpaceLimit}
 	if retention.IsLimitDefault = maxRetainedBytes == nil && format.GetActive() >= format.Version5; maxRetainedBytes != nil {
 		retention.LimitBytes = *maxRetainedBytes
-	} else if freeBytes, isKnown := computeFreeBytes(s.member); isKnown {
+	} else if freeBytes, isKnown := computeFreeBytes(s.member, nil); isKnown {
 		retention.LimitBytes = freeBytes / freeSpaceDivisor
 	}
 	for _, state := range states {
@@ -70,11 +70,16 @@ func (s *Service) readStatesForBackup(ctx context.Context) ([]*metadatapb.Recove
 
 // computeLimit returns the bytes that backup may retain now.
 func computeLimit(member *cluster.Member, backup *metadatapb.Backup) int64 {
+	return computeLimitWithout(member, backup, nil)
+}
+
+// computeLimitWithout counts no space on the nodes of isLost.
+func computeLimitWithout(member *cluster.Member, backup *metadatapb.Backup, isLost map[rpc.NodeID]bool) int64 {
 	if !backup.IsLimitDefault || backup.HasExceededLimit {
 		return backup.LimitBytes
 	}
-	isUnreported := hasUnreportedSpace(member) // It precedes the sum, because a first heartbeat may arrive between the two.
-	freeBytes, isKnown := computeFreeBytes(member)
+	isUnreported := hasUnreportedSpace(member, isLost) // It precedes the sum, because a first heartbeat may arrive between the two.
+	freeBytes, isKnown := computeFreeBytes(member, isLost)
 	if !isKnown || isUnreported {
 		freeBytes = max(freeBytes, backup.LimitBytes)
 	}
@@ -82,20 +87,20 @@ func computeLimit(member *cluster.Member, backup *metadatapb.Backup) int64 {
 }
 
 // hasUnreportedSpace reports whether computeFreeBytes may have omitted a node, and so proves no shortage.
-func hasUnreportedSpace(member *cluster.Member) bool {
+func hasUnreportedSpace(member *cluster.Member, isLost map[rpc.NodeID]bool) bool {
 	clusterMap := member.GetMap()
 	return clusterMap.GetVersion() == 0 || slices.ContainsFunc(clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE), func(node *clusterpb.Node) bool {
 		id := rpc.NodeID(node.Id)
-		return clusterMap.AcceptsCopies(id) && member.GetNodeStatus(id).GetCapacityBytes() == 0
+		return clusterMap.AcceptsCopies(id) && !isLost[id] && member.GetNodeStatus(id).GetCapacityBytes() == 0
 	})
 }
 
 // computeFreeBytes returns the space of the fullest data site. It counts each object once, like Backup.RetainedBytes.
-func computeFreeBytes(member *cluster.Member) (byteCount int64, isKnown bool) {
+func computeFreeBytes(member *cluster.Member, isLost map[rpc.NodeID]bool) (byteCount int64, isKnown bool) {
 	clusterMap, freeBytes := member.GetMap(), map[string]uint64{}
 	for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_STORAGE) {
 		id := rpc.NodeID(node.Id)
-		if status := member.GetNodeStatus(id); status.GetCapacityBytes() > 0 && clusterMap.AcceptsCopies(id) {
+		if status := member.GetNodeStatus(id); status.GetCapacityBytes() > 0 && clusterMap.AcceptsCopies(id) && !isLost[id] {
 			freeBytes[node.Site] += status.FreeBytes
 		}
 	}

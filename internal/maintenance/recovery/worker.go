@@ -26,8 +26,8 @@ type Worker struct {
 	goroutines sync.WaitGroup
 }
 
-// StartWorker returns the Worker of a metadata node.
-func StartWorker(objects *object.Service, isShardLeader func(shardID uint32) bool, logger *slog.Logger) *Worker {
+// StartWorker returns the Worker of a metadata node. repairDelay is maintenance.Config.RepairDelay.
+func StartWorker(objects *object.Service, isShardLeader func(shardID uint32) bool, repairDelay time.Duration, logger *slog.Logger) *Worker {
 	ctx, cancel := context.WithCancel(context.Background())
 	w := &Worker{objects: objects, logger: logger, cancel: cancel}
 	runAsLeader := func(shardID uint32, pass func(context.Context, *metadatapb.RecoveryState) error) {
@@ -47,7 +47,9 @@ func StartWorker(objects *object.Service, isShardLeader func(shardID uint32) boo
 			}
 		})
 	}
-	runAsLeader(decidingShard, (&retentionMonitor{member: objects.Member, records: objects.Metadata, logger: logger}).checkBackups)
+	monitor := &retentionMonitor{member: objects.Member, records: objects.Metadata, logger: logger}
+	monitor.losses.RepairDelay = repairDelay
+	runAsLeader(decidingShard, monitor.checkBackups)
 	for shardID := range objects.Metadata.GetShardCount() {
 		runAsLeader(shardID, (&shardChecker{Worker: w, shardID: shardID}).checkIfDue)
 	}
