@@ -77,9 +77,6 @@ func (c *Client) ExportWriters(tickets []*Ticket) (reports []*metadatapb.WriterR
 func (c *Client) LinkFiles(
 	ctx context.Context, bucket *metadatapb.BucketRef, batch *FileBatch,
 ) (rejections []error, err error) {
-	if shard.LinksAtReservation {
-		return nil, nil
-	}
 	return c.applyFileBatch(ctx, bucket.Id, batch, nil, func(part *metadatapb.FileBatch) *metadatapb.Mutation {
 		return &metadatapb.Mutation{Bucket: bucket, Operation: &metadatapb.Mutation_LinkFiles{LinkFiles: part}}
 	})

@@ -112,11 +112,7 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 	case *metadatapb.Mutation_CommitBatch:
 		return m.commitBatch(mutation.Bucket, operation.CommitBatch)
 	case *metadatapb.Mutation_ReserveFiles:
-		outcome := m.reserveFiles(bucketID, operation.ReserveFiles)
-		if LinksAtReservation && outcome == nil {
-			return m.linkFiles(mutation.Bucket, operation.ReserveFiles)
-		}
-		return outcome
+		return m.reserveFiles(bucketID, operation.ReserveFiles)
 	case *metadatapb.Mutation_LinkFiles:
 		return m.linkFiles(mutation.Bucket, operation.LinkFiles)
 	case *metadatapb.Mutation_ReleaseFiles:

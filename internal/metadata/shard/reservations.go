@@ -27,10 +27,6 @@ const (
 	backupSnapshotTimeout = time.Minute
 )
 
-// LinksAtReservation is an experiment that bounds the gain of any design with two entries for a file instead of three.
-// It is off because a file would be visible before its result, and must never be on. See journal/files-in-one-second.md.
-const LinksAtReservation = false
-
 func makeStagedKey(batch *metadatapb.FileBatch, file *metadatapb.StagedFile) []byte {
 	return makeKey(tableObject, batch.StagingBucketId, batch.StagingPrefix+file.Id)
 }
