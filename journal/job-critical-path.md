@@ -59,7 +59,7 @@ and the inputs were counted in a second scan.
 ## Designs that were not built
 
 - **Outputs in packed rows, without a record each.** Leaving the records out of `BenchmarkApplyResults` bounds the gain: 0.8 to 1.0 µs a result instead of 2.6 to 3.0, of about 6 for a replica. For that third, about twenty readers of
-  the object table would have to merge overlapping rows, and a GET would search all rows of a job. Writing the records later, in the background, costs more in total.
+  the object table would have to merge overlapping rows, and a GET would search all rows of a job. Writing the records later, in the background, costs more in total. [That guess was wrong](packed-results.md).
 - **Several schedulers or loops for a job.** A task waits in the queues of two nodes, which would belong to different loops. The loop's 2.5 µs allow 400,000 tasks a second, as much as the metadata takes. It no longer allocates a task,
   its first attempt or its assignment; the gain was not measured, and a pending task has 48 more bytes.
 - **A batch's inputs in shared memory.** It would save two copies, about 8 of a task's 200 µs.
