@@ -60,7 +60,7 @@ func (n *Node) prepareSandboxes() error {
 	manager, err := sandbox.NewManager(sandbox.Config{
 		Directory: n.getDataPath(sandboxDirectoryName), DisableCgroups: n.config.DisableCgroups,
 		ToolDirectories: n.config.ToolDirectories, PrivatePaths: privatePaths, ReserveBytes: n.Store.GetReserveBytes(), Logger: n.logger,
-		SpareCount: spareCount,
+		SpareCount: spareCount, NodesPerMachine: n.config.NodesPerMachine,
 	})
 	if err != nil {
 		return err

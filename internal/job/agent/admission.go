@@ -54,6 +54,7 @@ func (j *jobState) isInTurn() bool { return time.Until(j.turnEnd) > 0 }
 type allocator struct {
 	capacity, used Resources
 	usedByUser     map[uint64]Resources
+	usageByJob     map[*jobState]*jobUsage
 	// launchLimit bounds the launch slots of a paced job. Zero means no bound.
 	launchLimit int
 	// startCount orders starts, so that equal shares alternate.
@@ -96,6 +97,8 @@ func (a *allocator) acquire(j *jobState) Resources {
 func (a *allocator) acquireCharge(j *jobState, charge Resources) {
 	a.used = a.used.add(charge)
 	a.usedByUser[j.plan.OwnerId] = a.usedByUser[j.plan.OwnerId].add(charge)
+	usage := a.getUsage(j)
+	usage.used, usage.lastStartAt = usage.used.add(charge), time.Now()
 	a.startCount++
 	if a.memoryLimitSum += getMemoryLimit(charge); a.used.Millicores <= a.getHeadroomLimit() {
 		a.lastStartAt = time.Now()
@@ -111,7 +114,11 @@ func (a *allocator) release(j *jobState, charge Resources) {
 	if a.usedByUser[j.plan.OwnerId] = a.usedByUser[j.plan.OwnerId].subtract(charge); a.usedByUser[j.plan.OwnerId] == (Resources{}) {
 		delete(a.usedByUser, j.plan.OwnerId)
 	}
-	j.runningCount--
+	usage := a.getUsage(j)
+	usage.used = usage.used.subtract(charge)
+	if j.runningCount--; j.runningCount == 0 {
+		delete(a.usageByJob, j)
+	}
 	a.memoryLimitSum -= getMemoryLimit(charge)
 }
 
@@ -135,20 +142,26 @@ func (a *allocator) precedes(first, second *jobState) bool {
 	}
 }
 
+func (a *allocator) fitsCapacity(j *jobState) bool {
+	return a.used.add(j.getCharge(a.capacity)).fitsIn(a.capacity)
+}
+
+// isRunnable reports whether j has a task that waits only for the node's resources.
+func (a *allocator) isRunnable(j *jobState, jobs map[string]*jobState) bool {
+	if len(j.queue) == 0 || j.isPreparing() || a.launchLimit > 0 && j.launchSlotCount >= a.launchLimit && j.isPaced() {
+		return false
+	}
+	isCrowded := a.launchLimit > 0 && len(jobs) > a.launchLimit
+	return !a.waitsForWorker(j) && (!isCrowded || !j.waitsForOwnSandbox())
+}
+
 // chooseJob returns the job whose next task starts now, or nil. If the first job in fair order does not fit, others do
-// not overtake it, so that a large reservation cannot starve. The exception is the headroom: a job with the default
-// CPU limit and no running task may exceed the node's CPU capacity, and so starts behind long tasks.
+// not overtake it, so that a large reservation cannot starve. The exceptions are a backfill, and the headroom: a job with
+// the default CPU limit and no running task may exceed the node's CPU capacity, and so starts behind long tasks.
 func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 	var first, firstInHeadroom *jobState
-	isCrowded := a.launchLimit > 0 && len(jobs) > a.launchLimit
 	for _, j := range jobs {
-		if len(j.queue) == 0 || j.isPreparing() {
-			continue
-		}
-		if a.launchLimit > 0 && j.launchSlotCount >= a.launchLimit && j.isPaced() {
-			continue
-		}
-		if a.waitsForWorker(j) || isCrowded && j.waitsForOwnSandbox() {
+		if !a.isRunnable(j, jobs) {
 			continue
 		}
 		if a.precedes(j, first) {
@@ -158,10 +171,18 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 			firstInHeadroom = j
 		}
 	}
-	if first != nil && a.used.add(first.getCharge(a.capacity)).fitsIn(a.capacity) {
+	if first != nil && a.fitsCapacity(first) {
+		a.getUsage(first).isBackfilled = false
 		return first
 	}
-	return firstInHeadroom
+	if first == nil || firstInHeadroom != nil {
+		return firstInHeadroom
+	}
+	backfilled := a.chooseBackfillJob(first, jobs)
+	if backfilled != nil {
+		a.getUsage(backfilled).isBackfilled = true
+	}
+	return backfilled
 }
 
 // hasSpareCapacity reports whether another task of j would wait for j's own tasks at most, and delay no other job.
@@ -173,5 +194,5 @@ func (a *allocator) hasSpareCapacity(j *jobState, jobs map[string]*jobState) boo
 		}
 		othersRun = othersRun || other != j && other.shell == nil && other.runningCount > 0
 	}
-	return !othersRun || len(j.queue) == 0 && a.used.add(j.getCharge(a.capacity)).fitsIn(a.capacity)
+	return !othersRun || len(j.queue) == 0 && a.fitsCapacity(j)
 }

@@ -20,7 +20,7 @@ const (
 	// lastWriteBytes is how much a filter's program can print after its reader has exited: stdio holds back 4 KiB,
 	// and the first write may still have found the reader.
 	lastWriteBytes = 8 << 10
-	// streamPipeBytes takes two chunks. All tasks of a node share the kernel's limit on the pages of pipes.
+	// streamPipeBytes takes two chunks.
 	streamPipeBytes = 256 << 10
 )
 
@@ -141,7 +141,7 @@ func (e *execution) streamToProcesses(s *pipelineStream, stages []stage) error {
 	if err := errors.Join(unix.Pipe2(link[:], unix.O_CLOEXEC), unix.SetNonblock(link[1], true)); err != nil {
 		return err
 	}
-	_, _ = unix.FcntlInt(uintptr(link[1]), unix.F_SETPIPE_SZ, streamPipeBytes) // A smaller pipe is only slower.
+	e.EnlargePipe(link[1], streamPipeBytes)
 	e.StartStream(s, link[1], nil)
 	e.prepareGroup(stages)
 	return e.runProcesses(stages, &interpreter.Channel{Kind: interpreter.OpenFile, Descriptor: link[0]}, nil)

@@ -242,6 +242,7 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 		return h.executeRequest(request, stdout)
 	}
 	if reader, isPipe := stdin.(*os.File); isPipe {
+		enlargeStdin(request, reader)
 		return h.exchangeWithStdin(request, stdout, reader)
 	}
 	reader, writeEnd, err := openStdinPipe()
@@ -249,6 +250,7 @@ func (h *runnerHandle) run(ctx context.Context, request *sandboxpb.Request, task
 		return nil, err
 	}
 	defer reader.Close()
+	enlargeStdin(request, reader)
 	writer, err := newPacedPipe(writeEnd)
 	if err != nil {
 		return nil, err
@@ -305,7 +307,6 @@ func openStdinPipe() (reader *os.File, writeEnd int, err error) {
 	}
 	// Opening /dev/stdin checks the pipe's mode, and tasks may have another user ID than the node.
 	_ = unix.Fchmod(pipe[0], 0o444)
-	_, _ = unix.FcntlInt(uintptr(pipe[0]), unix.F_SETPIPE_SZ, streamPipeBytes)
 	return os.NewFile(uintptr(pipe[0]), "stdin"), pipe[1], nil
 }
 

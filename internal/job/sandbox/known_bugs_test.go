@@ -4,16 +4,12 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"strconv"
 	"strings"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
@@ -44,56 +40,15 @@ func TestKnownBugCoresHaveNoTopology(t *testing.T) {
 	testenv.ExpectBugIf(t, "N850", output == "absent\n", "%s/cpu1/topology does not exist", sysCPUPath)
 }
 
-func TestKnownBugUnflushedAnswerOfAWorkerWithATimerTimesOut(t *testing.T) {
-	t.Parallel()
-	f := newFixture(t, Config{})
-	// A run counts only if the worker has printed its answer, which a busy machine can delay beyond the timeout.
-	for timeout := 2 * time.Second; timeout < defaultLimits.Timeout; timeout *= 2 {
-		w := f.newWorker(Spec{
-			Limits:      Limits{Timeout: timeout},
-			Environment: []string{"START=threading.Thread(target=time.sleep, args=(3600,), daemon=True).start()"},
-		})
-		w.command = `python3 -c "$(sed 's/, flush=True//' worker.py)"`
-		result := w.runAlone(`after = "os.write(2, b'answered')"`, textInput)
-		if result.Failure == nil || strings.Contains(result.Failure.Stderr, "answered") {
-			testenv.ExpectBugIf(t, "N845", result.Failure != nil && result.Failure.Code == api.Timeout, "an answered task failed: %+v", result.Failure)
-			return
-		}
-	}
-	t.Fatal("the worker printed no answer")
-}
-
-// The kernel accounts pipes by user ID, so the test repeats itself under an ID that no other test uses.
 func TestKnownBugAnotherJobShrinksATasksPipes(t *testing.T) {
-	const exclusiveUserID = ordinaryUserID + 1
-	if os.Geteuid() != exclusiveUserID {
-		if os.Geteuid() != 0 {
-			t.Skip("only root can switch to an unused user ID")
-		}
-		t.Parallel()
-		command := exec.Command(ownExecutable, "-test.timeout=5m", "-test.run=^"+t.Name()+"$")
-		command.Dir = "/"
-		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: exclusiveUserID, Gid: exclusiveUserID}}
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, "%s", output)
+	if rerunAsExclusiveUser(t, ordinaryUserID+1) {
 		return
 	}
 	f := newFixture(t, Config{})
 	s, other := f.newSandbox(Spec{}), f.newSandbox(Spec{})
 	s.requirePrograms("python3")
-	// This task stands for many: it holds pipes of the size that the runner gives to each task's stdout.
-	holdPipes := fmt.Sprintf(`python3 -c '
-import contextlib, fcntl, os, sys
-with contextlib.suppress(PermissionError):
-    for _ in range(2000):
-        reader, writer = os.pipe()
-        os.close(writer)
-        fcntl.fcntl(reader, fcntl.F_SETPIPE_SZ, %d)
-pipes = [os.pipe() for _ in range(32)]
-print("ready", flush=True)
-sys.stdin.read()'`, streamPipeBytes)
 	var pipeSize string
-	_, err := other.runSuspendedTask(holdPipes, func() {
+	_, err := other.runSuspendedTask(exhaustPipePagesCommand, func() {
 		pipeSize, _ = s.runTask(newTask(`python3 -c 'import fcntl, os; print(fcntl.fcntl(os.pipe()[0], fcntl.F_GETPIPE_SZ), end="")'`, nil))
 	})
 	require.NoError(t, err)

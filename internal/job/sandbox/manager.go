@@ -30,6 +30,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 )
 
@@ -47,7 +48,9 @@ type Config struct {
 	ReserveBytes int64
 	// SpareCount runners are kept prepared, which shortens the next calls of NewSandbox.
 	SpareCount int
-	Logger     *slog.Logger
+	// NodesPerMachine is the number of managers that share the kernel's limits. Zero means 1.
+	NodesPerMachine int
+	Logger          *slog.Logger
 	// disableMetacopy selects the behavior of a kernel before Linux 6.16.
 	disableMetacopy bool
 }
@@ -64,6 +67,8 @@ type Manager struct {
 	spares          spareStock
 	runnerNumber    atomic.Uint64
 	toolRecordMutex sync.Mutex
+	// pipeBudget has a unit for each running task that may enlarge its pipes.
+	pipeBudget *semaphore.Weighted
 	// usesMetacopy is set if the trial task could read a file of createMetacopy.
 	usesMetacopy bool
 	// checkedMountSources joins the results of describeMountSources and describeToolPrograms with which checkToolPrograms last passed.
@@ -94,6 +99,7 @@ func NewManager(config Config) (*Manager, error) {
 	}
 	membership, _ := os.ReadFile("/proc/self/cgroup")
 	m.kills.path = findKillsPath(findOwnCgroup(string(membership), "memory"), findOwnCgroup(string(membership), ""))
+	m.pipeBudget = semaphore.NewWeighted(computePipeBudget(readPipePageLimit(), config.NodesPerMachine))
 	m.spares.runners = make(chan spareRunner, config.SpareCount)
 	if err := m.prepareDirectory(); err != nil {
 		m.Close()

@@ -125,7 +125,7 @@ func (e *Execution) readStdout() error {
 
 // transferStdout gives the pipe to the node, which reads it until the runner closes the last write end.
 func (e *Execution) transferStdout() error {
-	_, _ = unix.FcntlInt(uintptr(e.stdoutPipe[0]), unix.F_SETPIPE_SZ, streamPipeBytes)
+	e.EnlargePipe(e.stdoutPipe[0], streamPipeBytes)
 	err := e.replies.send(&sandboxpb.Reply{Stdout: e.stdout}, e.stdoutPipe[0])
 	closeAll(e.stdoutPipe[0])
 	e.stdout, e.stdoutPipe[0] = e.stdout[:0], -1
@@ -157,9 +157,8 @@ type pipeFeeder struct {
 }
 
 func (f *pipeFeeder) start(pipe int, data []byte) error {
-	const defaultPipeBytes = 64 << 10
-	if size := len(data) + int(pageBytes); size > defaultPipeBytes {
-		_, _ = unix.FcntlInt(uintptr(pipe), unix.F_SETPIPE_SZ, min(size, streamBufferBytes))
+	if size := len(data) + int(pageBytes); int64(size) > defaultPipePages*pageBytes {
+		enlargePipe(pipe, min(size, streamBufferBytes))
 	}
 	f.pipe, f.data = pipe, data
 	return f.feed()

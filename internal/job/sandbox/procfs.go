@@ -41,6 +41,8 @@ type processUsage struct {
 	hasUnlinkedMapping bool
 	// hasDescriptorsInTransit is set if a Unix socket holds descriptors that nobody has received yet.
 	hasDescriptorsInTransit bool
+	// pipes includes FIFOs.
+	pipes []processDescriptor
 }
 
 // listProcesses returns the IDs of the sandbox's processes but the runner, zombies included.
@@ -66,6 +68,9 @@ func measureProcesses(scratchDevice uint64, readsMappings bool) (usage processUs
 			err := unix.Stat(directory+"/fd/"+descriptor, &stat)
 			if stat.Mode&unix.S_IFMT == unix.S_IFSOCK && parseField(new(procBuffer).read(directory+"/fdinfo/"+descriptor), "\nscm_fds:") > 0 {
 				usage.hasDescriptorsInTransit = true
+			}
+			if stat.Mode&unix.S_IFMT == unix.S_IFIFO {
+				usage.pipes = append(usage.pipes, processDescriptor{name, descriptor})
 			}
 			if err != nil || stat.Nlink > 0 || unlinked[fileID{stat.Dev, stat.Ino}] {
 				continue

@@ -254,6 +254,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	}
 	defer check.close()
 	request.DeclinesStreams, runner.decodedPaths = task.DeclinesStreams, &check.decodedPaths
+	if request.KeepsDefaultPipes = !s.manager.pipeBudget.TryAcquire(1); !request.KeepsDefaultPipes {
+		defer s.manager.pipeBudget.Release(1)
+	}
 	var killBaseline int64
 	if runner.cgroup == nil {
 		killBaseline = s.manager.kills.getCount(maxKillCountAge)

@@ -48,6 +48,7 @@ type watchdog struct {
 	peakMemoryBytes int64
 	transit         transitMeter
 	nextMappingScan time.Time
+	pipes           pipeRestorer
 }
 
 func newWatchdog(r *Runner) watchdog {
@@ -114,6 +115,7 @@ func (w *watchdog) findExceededLimit() (*sandboxpb.Failure, error) {
 	if usage.threadCount > threadLimit {
 		return newThreadFailure(), nil
 	}
+	w.pipes.restoreIfIdle(&usage)
 	if w.runner.oomFile < 0 {
 		if usage.exceedsMemory(setup.MemoryLimitBytes+w.runner.getResidentBytes(), workspace.measureSharedMemory()) {
 			return newMemoryFailure(setup.MemoryLimitBytes), nil

@@ -4,6 +4,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -34,31 +35,61 @@ func takePeakMemory(names []string) (peakBytes, residentBytes int64) {
 	return peakBytes, residentBytes
 }
 
+const (
+	// A worker with a thread that wakes by itself, as every JVM has, is stalled once it has been idle for minIdleDuration.
+	minIdleDuration = 5 * time.Second
+	// maxIdleCPUTime is what its timers may use in that period.
+	maxIdleCPUTime = 100 * time.Millisecond
+)
+
 // stallDetector finds a worker that waits for its next task while the runner waits for its answer, as one does that
 // leaves the answer in a buffer. The end of stdin makes it exit and flush. A wrong finding costs only a new worker.
 type stallDetector struct {
-	// lastCalls are the system calls in which the threads were blocked at the last check.
-	lastCalls string
+	last blockedCalls
+	// The readers of stdin have not moved since idleStart, when the worker had used idleCPUTime.
+	idleStart   time.Time
+	idleCPUTime time.Duration
+}
+
+// blockedCalls describes the system calls of a worker's threads. Any progress of a thread changes its part.
+type blockedCalls struct {
+	// stdinReads has the threads that read stdin, and all has those that cannot wake by themselves too.
+	stdinReads, all string
+	// hasTimer is set if a thread is in any other call.
+	hasTimer, hasRunningThread bool
+	cpuTime                    time.Duration
 }
 
 // isWaitingForStdin is called at each check of the limits. stdin is the runner's end of that pipe.
 func (d *stallDetector) isWaitingForStdin(stdin int) bool {
-	var calls string
+	var calls blockedCalls
 	_ = runPrivileged(func() error {
 		calls = listBlockedCalls(readDescriptorName(1, stdin))
 		return nil
 	})
-	isUnchanged := calls != "" && calls == d.lastCalls
-	d.lastCalls = calls
-	return isUnchanged
+	return d.recordCalls(calls, time.Now())
 }
 
-// listBlockedCalls returns "" unless a thread reads the pipe with stdinName, and no other can wake by itself.
-func listBlockedCalls(stdinName string) string {
-	var calls strings.Builder
+func (d *stallDetector) recordCalls(calls blockedCalls, now time.Time) (isStalled bool) {
+	last := d.last
+	if d.last = calls; calls.stdinReads != last.stdinReads || (calls.cpuTime-d.idleCPUTime).Abs() > maxIdleCPUTime {
+		d.idleStart, d.idleCPUTime = now, calls.cpuTime
+	}
+	switch {
+	case calls.stdinReads == "" || calls.hasRunningThread:
+		return false
+	case calls.hasTimer:
+		return now.Sub(d.idleStart) >= minIdleDuration
+	}
+	return calls == last
+}
+
+// listBlockedCalls takes the name in /proc of the worker's stdin.
+func listBlockedCalls(stdinName string) (calls blockedCalls) {
 	var buffer procBuffer
-	readsStdin := false
+	var usage processUsage
 	for _, pid := range listProcessIDs() {
+		usage.addStat(strconv.Itoa(pid))
 		directory := "/proc/" + strconv.Itoa(pid) + "/task/"
 		threads, _ := listPath(directory)
 		for _, thread := range threads {
@@ -66,24 +97,26 @@ func listBlockedCalls(stdinName string) string {
 			const timeoutField = 4
 			fields := strings.Fields(call)
 			if len(fields) <= timeoutField {
-				return ""
+				calls.hasRunningThread = true
+				continue
 			}
+			readsStdin := false
 			switch number, _ := strconv.Atoi(fields[0]); {
 			case number == unix.SYS_READ:
 				descriptor, _ := strconv.ParseInt(fields[1], 0, 32)
-				readsStdin = readsStdin || readDescriptorName(pid, int(descriptor)) == stdinName
+				readsStdin = readDescriptorName(pid, int(descriptor)) == stdinName
 			case number == unix.SYS_WAIT4, number == unix.SYS_WAITID:
 			case number == unix.SYS_FUTEX && fields[timeoutField] == "0x0":
 			default:
-				return ""
+				calls.hasTimer = true
+				continue
 			}
-			// Any progress between two checks changes this count.
-			switchCount := parseField(buffer.read(directory+thread+"/status"), "\nvoluntary_ctxt_switches:")
-			calls.WriteString(call + strconv.FormatInt(switchCount, 10))
+			call += strconv.FormatInt(parseField(buffer.read(directory+thread+"/status"), "\nvoluntary_ctxt_switches:"), 10)
+			if calls.all += call; readsStdin {
+				calls.stdinReads += call
+			}
 		}
 	}
-	if !readsStdin {
-		return ""
-	}
-	return calls.String()
+	calls.cpuTime = usage.cpuTime
+	return calls
 }

@@ -345,9 +345,11 @@ type Request struct {
 	// The task's own NAME=VALUE pairs.
 	Variables []string `protobuf:"bytes,491,rep,name=variables,proto3" json:"variables,omitempty"`
 	// sources describes the files of a worker's task that are links to the node's.
-	Sources       []*FileSource `protobuf:"bytes,54,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Sources []*FileSource `protobuf:"bytes,54,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Other tasks have used up the node's budget for enlarged pipes.
+	KeepsDefaultPipes bool `protobuf:"varint,55,opt,name=keeps_default_pipes,json=keepsDefaultPipes,proto3" json:"keeps_default_pipes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -483,6 +485,13 @@ func (x *Request) GetSources() []*FileSource {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *Request) GetKeepsDefaultPipes() bool {
+	if x != nil {
+		return x.KeepsDefaultPipes
+	}
+	return false
 }
 
 type FileSource struct {
@@ -1131,7 +1140,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
 	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
 	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
-	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xb5\x04\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xe5\x04\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -1149,7 +1158,8 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\fis_row_input\x18\xea\x03 \x01(\bR\n" +
 	"isRowInput\x12\x1d\n" +
 	"\tvariables\x18\xeb\x03 \x03(\tR\tvariables\x124\n" +
-	"\asources\x186 \x03(\v2\x1a.mobula.sandbox.FileSourceR\asources\"8\n" +
+	"\asources\x186 \x03(\v2\x1a.mobula.sandbox.FileSourceR\asources\x12.\n" +
+	"\x13keeps_default_pipes\x187 \x01(\bR\x11keepsDefaultPipes\"8\n" +
 	"\n" +
 	"FileSource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +

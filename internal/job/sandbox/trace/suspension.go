@@ -110,15 +110,19 @@ func (s *Suspension) HasTracersLimits() bool {
 }
 
 // CopyDescriptor returns a descriptor of the caller that shares its offset with one of the process.
-// The call has the tracer's key as its fifth argument.
 func (s *Suspension) CopyDescriptor(descriptor int) (int, error) {
-	process, err := unix.PidfdOpen(s.PID, 0)
+	return CopyDescriptor(s.PID, descriptor, s.thread.key)
+}
+
+// CopyDescriptor is Suspension.CopyDescriptor for any process. The system call has key as its fifth argument.
+func CopyDescriptor(pid, descriptor int, key uint64) (int, error) {
+	process, err := unix.PidfdOpen(pid, 0)
 	if err != nil {
 		return -1, err
 	}
 	defer unix.Close(process)
 	copied, _, errno := unix.RawSyscall6(unix.SYS_PIDFD_GETFD,
-		uintptr(process), uintptr(descriptor), 0, 0, uintptr(s.thread.key), 0)
+		uintptr(process), uintptr(descriptor), 0, 0, uintptr(key), 0)
 	if errno != 0 {
 		return -1, errno
 	}

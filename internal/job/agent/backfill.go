@@ -1,0 +1,51 @@
+package agent
+
+import "time"
+
+// A job that waits for a large reservation stops all later ones, although long tasks may keep it waiting for hours. Shorter
+// tasks therefore overtake it, but only while it would not fit without them either. Once the long tasks have ended, it
+// waits only for those that still run. See journal/bugs/n843-waiting-reservation-idles-nodes.md.
+
+// jobUsage describes the running tasks of one job.
+type jobUsage struct {
+	used        Resources
+	lastStartAt time.Time
+	// isBackfilled is set if the job's last start was a backfill.
+	isBackfilled bool
+}
+
+// getUsage adds an entry to usageByJob, which release removes with the job's last running task.
+func (a *allocator) getUsage(j *jobState) *jobUsage {
+	if a.usageByJob == nil {
+		a.usageByJob = map[*jobState]*jobUsage{}
+	}
+	if a.usageByJob[j] == nil {
+		a.usageByJob[j] = &jobUsage{}
+	}
+	return a.usageByJob[j]
+}
+
+// isBlockedByLongTasks reports whether charge does not fit beside the jobs that have started no task for minAge.
+// Backfilled ones do not count, since two of them could otherwise admit each other without end.
+func (a *allocator) isBlockedByLongTasks(charge Resources, minAge time.Duration) bool {
+	for _, usage := range a.usageByJob {
+		if !usage.isBackfilled && time.Since(usage.lastStartAt) >= minAge {
+			charge = charge.add(usage.used)
+		}
+	}
+	return !charge.fitsIn(a.capacity)
+}
+
+// chooseBackfillJob returns the job whose next task overtakes that of waiting, or nil.
+func (a *allocator) chooseBackfillJob(waiting *jobState, jobs map[string]*jobState) (first *jobState) {
+	for _, j := range jobs {
+		if j.meanDuration == 0 || !a.fitsCapacity(j) || !a.isRunnable(j, jobs) || !a.precedes(j, first) {
+			continue
+		}
+		// Tasks that are older than j's take are expected to outlast its next one.
+		if a.isBlockedByLongTasks(waiting.getCharge(a.capacity), max(stallTimeout, j.meanDuration)) {
+			first = j
+		}
+	}
+	return first
+}
