@@ -26,6 +26,11 @@ The probe runs at each check of the watchdog and at the end, but only for a task
 
 The chosen probe does what the task did, and so needs no list of causes. It adds under 1% to a task in a real bash, and nothing to the filters. `syncfs` would flush the whole store for each task.
 
+That 1% was wrong at thousands of tasks a second. ext4 without a journal avoids inodes that were deleted in the last seconds, and searches past each of them, so the cost grows with the rate.
+On 32 cores that search was 6% of the whole machine in the `bash` job. Tasks that are too slow for a batch each probed, and the probes made them slower.
+On ext4 whose quotas are all off (`Q_GETFMT`), `fstatfs` and `futimens` together see every column of the table, so they now replace the probe at a task's end, unless space or inodes are low.
+The watchdog's checks, and every other file system, still create the file. [task-costs.md](task-costs.md) has the gain.
+
 The kernel counts no failed writes, so a disk that is full only between two checks cannot be seen. A margin replaces the observation: an attempt is discarded below half of the store's reserve, which is 2 GiB on a large disk.
 Another program would have to take that much and free it again within 100 ms. That is now a stated assumption.
 

@@ -104,7 +104,7 @@ func (r *Runner) runBatch(requests []*sandboxpb.Request) (*sandboxpb.Reply, erro
 			break
 		}
 	}
-	if unprobed != nil && unprobed.checkFreeSpace() != nil {
+	if unprobed != nil && unprobed.checkFinalFreeSpace() != nil {
 		return &sandboxpb.Reply{IsDeclined: true}, nil
 	}
 	return batch, nil

@@ -177,7 +177,7 @@ func (e *Execution) run() (*sandboxpb.Reply, error) {
 	// A resident can create nothing, but it can write to a file of Init.
 	if e.hasNewProcesses || e.hasWrittenFiles || e.workspace.isOverlay && e.hasOpenPipes {
 		if e.limitFailure == nil && !e.deferScratchProbe() {
-			e.limitFailure = e.checkFreeSpace()
+			e.limitFailure = e.checkFinalFreeSpace()
 		}
 		var err error
 		if failure == nil && e.limitFailure == nil && !e.needsRerun {

@@ -37,6 +37,8 @@ type Runner struct {
 	lateJoinFiles []int
 	nullDevice    int
 	logFile       int
+	// hasOnlyVisibleLimits describes the scratch file system.
+	hasOnlyVisibleLimits bool
 
 	executor     Executor
 	programs     programRegistry
@@ -130,7 +132,7 @@ func (r *Runner) setUpJob(root *sandboxpb.Root) error {
 		return err
 	}
 	r.Environment, r.programs = newEnvironment(root, r.setup), programRegistry{root: root, isKnownByPath: map[string]bool{}}
-	r.hostPrograms = newHostProgramTracker(root)
+	r.hostPrograms, r.hasOnlyVisibleLimits = newHostProgramTracker(root), hasOnlyVisibleLimits(r.logFile)
 	r.executor = driver.NewExecutor(r)
 	if err := confineThread(r.setup, r.oomFile >= 0); err != nil {
 		return err

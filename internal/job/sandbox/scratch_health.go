@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -49,6 +50,38 @@ func acceptsWrites(directory int, reserveBytes int64) bool {
 		return false
 	}
 	return stat.Ffree > minFreeInodeCount && unix.Futimes(directory, nil) == nil
+}
+
+// hasOnlyVisibleLimits reports whether acceptsWrites sees every limit of the file system of directory. That holds
+// for ext4 without quotas. It precedes the seccomp filter.
+func hasOnlyVisibleLimits(directory int) bool {
+	const getFormatCommand, quotaTypeCount = 0x800004 << 8, 3 // Q_GETFMT, for users, groups and projects.
+	var stat unix.Statfs_t
+	if unix.Fstatfs(directory, &stat) != nil || stat.Type != unix.EXT4_SUPER_MAGIC {
+		return false
+	}
+	for quotaType := range uintptr(quotaTypeCount) {
+		var format uint32
+		_, _, errno := unix.Syscall6(unix.SYS_QUOTACTL_FD, uintptr(directory), getFormatCommand|quotaType, 0, uintptr(unsafe.Pointer(&format)), 0, 0)
+		// ENOSYS may also come from a container's seccomp filter, and is then no answer.
+		if errno != unix.ESRCH && (errno != unix.ENOSYS || hasQuotaSupport()) {
+			return false
+		}
+	}
+	return true
+}
+
+func hasQuotaSupport() bool {
+	return !errors.Is(unix.Access("/proc/sys/fs/quota", unix.F_OK), unix.ENOENT)
+}
+
+// checkFinalFreeSpace is checkFreeSpace at the end of a task. It creates no file where that would show nothing more:
+// ext4 without a journal searches through all recently deleted inodes for each new one.
+func (e *Execution) checkFinalFreeSpace() *sandboxpb.Failure {
+	if e.hasOnlyVisibleLimits && acceptsWrites(e.workspace.temporary.descriptor, e.setup.ReserveBytes) {
+		return nil
+	}
+	return e.checkFreeSpace()
 }
 
 func newScratchFault(errno unix.Errno) *sandboxpb.Failure {
