@@ -34,7 +34,7 @@ const (
 // cgroupControllers ends with cpu, which a runner joins last.
 var cgroupControllers = []string{"memory", "pids", "cpu"}
 
-// cgroupTree is one Manager's minimum-share cgroup, the parent of one cgroup for each runner.
+// cgroupTree is one Manager's cgroup of taskCPUWeight, the parent of one cgroup for each runner.
 type cgroupTree struct {
 	isUnified bool
 	// directories maps each controller to its directory. With cgroup v2 they are all the same.
@@ -78,20 +78,21 @@ func (t *cgroupTree) create() error {
 		if err := t.addDirectory(parent, name, cgroupControllers...); err != nil {
 			return err
 		}
-		return errors.Join(enableControllers(t.directories["cpu"]), t.setCPUWeight(minimumCPUWeight))
+		return errors.Join(enableControllers(t.directories["cpu"]), t.setCPUWeight(taskCPUWeight))
 	}
 	for _, controller := range cgroupControllers {
 		if err := t.addDirectory(findOwnCgroup(string(membership), controller), name, controller); err != nil {
 			return err
 		}
 	}
-	return t.setCPUWeight(minimumCPUWeight)
+	return t.setCPUWeight(taskCPUWeight)
 }
 
 // cpuWeight is one weight in the units of cgroup v2 and v1.
 type cpuWeight struct{ weight, shares int }
 
-var minimumCPUWeight, defaultCPUWeight = cpuWeight{1, 2}, cpuWeight{100, 1024}
+// On a busy core, all tasks of a node together get a tenth of what one service gets. See journal/task-weight.md.
+var taskCPUWeight, defaultCPUWeight = cpuWeight{10, 102}, cpuWeight{100, 1024}
 
 // setCPUWeight accepts a nil tree.
 func (t *cgroupTree) setCPUWeight(value cpuWeight) error {

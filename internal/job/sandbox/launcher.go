@@ -20,7 +20,7 @@ const (
 	launcherName = "mobula-sandbox-launcher"
 	runnerName   = "mobula-sandbox-runner"
 
-	// lowWeightArgument makes the launcher give its session the lowest weight.
+	// lowWeightArgument makes the launcher give its session launcherAutogroupNice.
 	lowWeightArgument = "low-weight"
 
 	ownExecutable = "/proc/self/exe"
@@ -106,7 +106,7 @@ func serveLaunches() {
 	// Runners and tasks inherit these. With automatic scheduler groups, the
 	// weight of the launcher's session matters more than a task's own policy.
 	if slices.Contains(os.Args, lowWeightArgument) {
-		_ = os.WriteFile("/proc/self/autogroup", []byte("19"), 0)
+		_ = os.WriteFile("/proc/self/autogroup", []byte(launcherAutogroupNice), 0)
 	}
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
 	// Descriptors that the node inherited without O_CLOEXEC must not reach a task.

@@ -175,7 +175,7 @@ func (m *Manager) runTrialTask() (err error) {
 	if err := m.cgroups.setCPUWeight(defaultCPUWeight); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, m.cgroups.setCPUWeight(minimumCPUWeight)) }()
+	defer func() { err = errors.Join(err, m.cgroups.setCPUWeight(taskCPUWeight)) }()
 	ctx := context.Background()
 	sandbox, err := m.createSandbox(ctx, trialSpec)
 	if err != nil {

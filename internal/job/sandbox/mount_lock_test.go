@@ -25,5 +25,5 @@ func TestRunnerGetsTheLowestWeightAfterItsMounts(t *testing.T) {
 	require.Empty(t, listThreads(spare.runner))
 	s := f.newSandbox(Spec{})
 	require.NotEmpty(t, listThreads(s.runner))
-	s.requireOutput(`! grep -s "nice 19" /proc/1/autogroup`, "")
+	s.requireOutput(`! grep -sv "nice 0$" /proc/1/autogroup`, "")
 }

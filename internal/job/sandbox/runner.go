@@ -95,7 +95,7 @@ func (r *Runner) setUpRoot() (*sandboxpb.Root, error) {
 	if len(descriptors) > 0 {
 		r.oomFile, descriptors = descriptors[0], descriptors[1:]
 	}
-	// All mounts of the machine share one lock, and a waiter of the lowest weight blocks it for seconds on a busy core.
+	// All mounts of the machine share one lock, and a waiter of a low weight blocks it until it gets a busy core.
 	// The only cgroup of v2 is still joined here, because that move waits for an RCU grace period.
 	if last := len(descriptors) - 1; last > 0 {
 		descriptors, r.lateJoinFiles = descriptors[:last], descriptors[last:]
