@@ -598,8 +598,6 @@ type Plan struct {
 	// The first inputs as they were submitted, for display, and the number of the others.
 	ShownInputs       []string `protobuf:"bytes,60,rep,name=shown_inputs,json=shownInputs,proto3" json:"shown_inputs,omitempty"`
 	OmittedInputCount int64    `protobuf:"varint,61,opt,name=omitted_input_count,json=omittedInputCount,proto3" json:"omitted_input_count,omitempty"`
-	// Set since format version 5 if destination_digests do not cover all inputs.
-	HasLiteralInputs bool `protobuf:"varint,64,opt,name=has_literal_inputs,json=hasLiteralInputs,proto3" json:"has_literal_inputs,omitempty"`
 	// Unset in format version 1, whose jobs share one.
 	IntermediateBucket *clusterpb.Bucket `protobuf:"bytes,62,opt,name=intermediate_bucket,json=intermediateBucket,proto3" json:"intermediate_bucket,omitempty"`
 	// Holds the files that wait for their publication. Unset before format version 3, where the intermediate bucket does.
@@ -895,13 +893,6 @@ func (x *Plan) GetOmittedInputCount() int64 {
 		return x.OmittedInputCount
 	}
 	return 0
-}
-
-func (x *Plan) GetHasLiteralInputs() bool {
-	if x != nil {
-		return x.HasLiteralInputs
-	}
-	return false
 }
 
 func (x *Plan) GetIntermediateBucket() *clusterpb.Bucket {
@@ -4397,7 +4388,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\x86\x10\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\xde\x0f\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -4442,8 +4433,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x11header_line_count\x18\xcc\x03 \x01(\x03R\x0fheaderLineCount\x120\n" +
 	"\x13destination_digests\x18\xfc\x01 \x03(\x06R\x12destinationDigests\x12!\n" +
 	"\fshown_inputs\x18< \x03(\tR\vshownInputs\x12.\n" +
-	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12,\n" +
-	"\x12has_literal_inputs\x18@ \x01(\bR\x10hasLiteralInputs\x12G\n" +
+	"\x13omitted_input_count\x18= \x01(\x03R\x11omittedInputCount\x12G\n" +
 	"\x13intermediate_bucket\x18> \x01(\v2\x16.mobula.cluster.BucketR\x12intermediateBucket\x12=\n" +
 	"\x0estaging_bucket\x18? \x01(\v2\x16.mobula.cluster.BucketR\rstagingBucket\x12-\n" +
 	"\x06images\x18n \x03(\v2\x15.mobula.cluster.ImageR\x06images\x120\n" +
@@ -4459,7 +4449,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tafter_ids\x18\xf8\x03 \x03(\tR\bafterIds\x120\n" +
 	"\n" +
 	"image_plan\x18\x80\x05 \x01(\v2\x10.mobula.job.PlanR\timagePlan\x12$\n" +
-	"\rstage_digests\x18\xbc\x05 \x03(\fR\fstageDigests\"h\n" +
+	"\rstage_digests\x18\xbc\x05 \x03(\fR\fstageDigestsJ\x04\b@\x10A\"h\n" +
 	"\rPhaseSettings\x12*\n" +
 	"\x06limits\x18\x01 \x01(\v2\x12.mobula.job.LimitsR\x06limits\x12+\n" +
 	"\x05image\x18\x02 \x01(\v2\x15.mobula.cluster.ImageR\x05image\"_\n" +

@@ -537,18 +537,6 @@ func (m *Plan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
-	if m.HasLiteralInputs {
-		i--
-		if m.HasLiteralInputs {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.StagingBucket != nil {
 		if vtmsg, ok := interface{}(m.StagingBucket).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -4571,9 +4559,6 @@ func (m *Plan) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.HasLiteralInputs {
-		n += 3
-	}
 	if m.AllowDamagedInputs {
 		n += 3
 	}
@@ -7823,26 +7808,6 @@ func (m *Plan) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			iNdEx = postIndex
-		case 64:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLiteralInputs", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLiteralInputs = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllowDamagedInputs", wireType)
@@ -19415,26 +19380,6 @@ func (m *Plan) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			iNdEx = postIndex
-		case 64:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasLiteralInputs", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasLiteralInputs = bool(v != 0)
 		case 90:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AllowDamagedInputs", wireType)
