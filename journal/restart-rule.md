@@ -69,4 +69,4 @@ order (1.0 million states), and loses a committed entry without the first rule. 
 
 ## Not covered
 
-Disks of a majority lost at once, for which there are [marks](lost-metadata.md), and more than 16 incarnations of one peer without a round trip to any of them.
+Disks of a majority lost at once, for which there are [marks](lost-metadata.md). [More than 16 incarnations](bugs/e5-seventeenth-incarnation.md) of one peer are covered by reasoning and a test, and not by the model.

@@ -136,6 +136,7 @@ func (m *Member) serveHost(host *consensus.Host) {
 		inspections, err := host.InspectGroups(ctx, rpc.ConvertIDs[consensus.GroupID](request.SuspendedGroups))
 		topology := m.GetTopology()
 		report := &clusterpb.HostReport{TopologyVersion: topology.topologyVersion, DataSites: topology.GetDataSites()}
+		report.HighestActiveVersion = m.transport.GetHighestActiveVersion()
 		for id := range m.onceUnassigned.Range {
 			report.OnceUnassignedGroups = append(report.OnceUnassignedGroups, uint32(id.(consensus.GroupID)))
 		}

@@ -63,6 +63,7 @@ func (h *Host) serveBackups() {
 	ConfirmBackupMethod.Handle(h.config.Transport, h.confirmBackup)
 	ReadBackupMethod.Handle(h.config.Transport, h.readBackup)
 	RestoreChunkMethod.Handle(h.config.Transport, h.receiveRestoreChunk)
+	AnnouncePromotionMethod.Handle(h.config.Transport, h.receiveAnnouncement)
 	InstallBackupMethod.Handle(h.config.Transport, h.installBackup)
 }
 

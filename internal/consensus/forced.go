@@ -12,10 +12,12 @@ package consensus
 //
 // The epoch is the generation and the lineage. The lineage is random, so that two
 // promotions from the same generation ignore each other instead of mixing their logs, until one has gained a second voter.
+// A nonce of 64 bits does the same for two that have drawn the same lineage. announcement.go covers an interrupted promotion.
 //
 // A replica whose site has confirmed writes alone is superseded only from within that site: a recovery elsewhere lacks them.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,7 +58,7 @@ func SplitTerm(term uint64) (generation, localTerm uint64) {
 type forcedRecovery struct {
 	suspensionDeadline time.Duration
 	// supersedingTerm is the first term of the epoch that has replaced this replica's, or 0.
-	supersedingTerm uint64
+	supersedingTerm, supersedingNonce uint64
 	// hasRestoredDatabase is set if this replica begins that epoch, from a backup. See restore.go.
 	hasRestoredDatabase bool
 }
@@ -74,17 +76,25 @@ func (r *replica) getEpoch() uint64 { return r.log.term >> electionBits }
 func (r *replica) admitEnvelope(from rpc.NodeID, envelope *consensuspb.Envelope) bool {
 	own, other := r.getEpoch(), envelope.RecoveryEpoch
 	switch {
-	case other == own:
+	case other == own && r.matchRecoveryNonce(envelope.RecoveryNonce):
 		return r.loop.now >= r.suspensionDeadline
 	case other>>lineageBits < own>>lineageBits:
 		r.getPeer(from).getEnvelope()
 	case other>>lineageBits == own>>lineageBits && (!envelope.LeadsOtherVoters || !r.isUnestablished()):
 	case r.mayBeSupersededBy(from):
 		r.group.logger.Warn("a forced recovery has superseded this replica", "peer", from)
-		r.supersedingTerm = other << electionBits
+		r.supersedingTerm, r.supersedingNonce = other<<electionBits, envelope.RecoveryNonce
 		r.stop(ErrResetRequired)
 	}
 	return false
+}
+
+func generateRecoveryNonce() uint64 { return rand.Uint64() | 1 }
+
+// matchRecoveryNonce takes the nonce of a peer with this replica's epoch. A replica whose log has lost its own adopts it.
+func (r *replica) matchRecoveryNonce(nonce uint64) bool {
+	r.log.recoveryNonce = cmp.Or(r.log.recoveryNonce, nonce)
+	return nonce == 0 || nonce == r.log.recoveryNonce
 }
 
 // isUnestablished reports whether the replica's epoch has not gone beyond its promotion, as far as it knows.
@@ -171,6 +181,7 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 		}
 		log.replaceAfter(previousIndex, entries)
 		log.term, log.vote, log.commit = term, raft.None, log.getLastIndex()
+		log.recoveryNonce, log.announcedNodes = generateRecoveryNonce(), nil
 		h.loop.write(log.buildRecord(previousIndex), func(_ uint64, err error) { done <- err })
 		// The survivors learn of the new epoch before their suspension ends.
 		for _, p := range r.peers {
@@ -229,7 +240,7 @@ func (h *Host) ResetGroup(id GroupID) error {
 	}
 	err := h.runOnLoop(context.Background(), func(done chan<- error) {
 		log := newMemoryLog(id)
-		log.term, h.loop.logs[id] = g.replica.supersedingTerm, log
+		log.term, log.recoveryNonce, h.loop.logs[id] = g.replica.supersedingTerm, g.replica.supersedingNonce, log
 		h.loop.write(log.buildRecord(initialEntry.index), func(_ uint64, err error) { done <- err })
 	})
 	if err != nil || !g.replica.hasRestoredDatabase {

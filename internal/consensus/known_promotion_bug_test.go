@@ -9,7 +9,7 @@ import (
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-// The promoted node crashes before its peers hear of the new epoch, and they regain a quorum without it.
+// The command reaches no other replica, so none has an announcement. The promoted node crashes, and they regain a quorum without it.
 func TestKnownBugInterruptedPromotionSupersedesLaterWrites(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
 	promoted := c.nodes["east-1"]

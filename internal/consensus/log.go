@@ -32,7 +32,10 @@ type memoryLog struct {
 	databaseIndex      *atomic.Uint64
 	group              GroupID
 	term, vote, commit uint64
-	base               entryID
+	// These two are as in consensuspb.LogRecord. announcedNodes is replaced, never modified.
+	recoveryNonce  uint64
+	announcedNodes []uint32
+	base           entryID
 	// Raft holds slices of entries, so elements are never overwritten.
 	entries []*raftpb.Entry
 	// offsets[i] is the cumulative size of the entries up to index base.index+i.
@@ -126,6 +129,7 @@ func (l *memoryLog) buildRecord(previousIndex uint64) *consensuspb.LogRecord {
 	previous := l.getID(l.clampIndex(previousIndex))
 	return &consensuspb.LogRecord{
 		Group: uint32(l.group), Term: l.term, Vote: l.vote, Commit: l.commit,
+		RecoveryNonce: l.recoveryNonce, AnnouncedNodes: l.announcedNodes,
 		PreviousIndex: previous.index, PreviousTerm: previous.term,
 		Entries: encodeEntries(l.entries[previous.index-l.base.index:]),
 	}
@@ -134,6 +138,7 @@ func (l *memoryLog) buildRecord(previousIndex uint64) *consensuspb.LogRecord {
 // replayRecord needs no earlier record, so the log stays valid when damaged ones are skipped.
 func (l *memoryLog) replayRecord(record *consensuspb.LogRecord) {
 	l.term, l.vote, l.commit = record.Term, record.Vote, record.Commit
+	l.recoveryNonce, l.announcedNodes = record.RecoveryNonce, record.AnnouncedNodes
 	previous := entryID{term: record.PreviousTerm, index: record.PreviousIndex}
 	if !l.contains(previous) {
 		l.reset(previous)

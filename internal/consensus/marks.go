@@ -123,6 +123,9 @@ func (r *replica) isAwaitingMarks() bool {
 // updateBlocker logs a cause that outlasts the start. A replica that a forced recovery has emptied is expected to be behind the marks.
 func (r *replica) updateBlocker() {
 	r.status.Blocker, r.status.IsBehindMark = r.describeBlocker()
+	if r.isAwaitingPromotion() && !r.status.IsBehindMark {
+		r.status.Blocker = r.describeAnnouncement()
+	}
 	if r.status.IsBehindMark && !r.hasLoggedLoss && r.loop.now > r.leaderDeadline && GetEpoch(r.log.getLastID().term) == r.getEpoch() {
 		r.hasLoggedLoss = true
 		r.group.logger.Error("the replica does not serve", "reason", r.status.Blocker)

@@ -99,7 +99,7 @@ func (p *peer) getEnvelope() *consensuspb.Envelope {
 // sealEnvelope adds the replica's current state to envelope, just before it is sent.
 func (p *peer) sealEnvelope(envelope *consensuspb.Envelope) {
 	r := p.replica
-	envelope.RecoveryEpoch = r.getEpoch()
+	envelope.RecoveryEpoch, envelope.RecoveryNonce = r.getEpoch(), r.log.recoveryNonce
 	envelope.Group, envelope.Incarnation, envelope.KnownIncarnations = uint32(r.log.group), r.group.incarnation, r.knownIncarnations
 	envelope.Epoch, envelope.EchoedEpoch = p.epoch, p.echoedEpoch
 	envelope.Writable, envelope.CanLead, envelope.Term = r.isWritable(), r.canLead(), r.status.Term
@@ -194,6 +194,7 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 	r.activate()
 	p := r.getPeer(from)
 	r.learnIncarnations(p, envelope)
+	r.withdrawAnnouncement(p, envelope)
 	p.echoedEpoch, p.defersThisReplica, p.isUnverified = envelope.Epoch, envelope.DefersReceiver, envelope.Unverified
 	now := r.loop.now
 	// A peer that has just started may not know yet that it has lost a route.
@@ -218,7 +219,7 @@ func (r *replica) receiveEnvelope(from rpc.NodeID, envelope *consensuspb.Envelop
 	if envelope.Probe {
 		r.answerProbe(p, envelope.Incarnation)
 	}
-	if r.isIsolated {
+	if r.isIsolated || r.isAwaitingPromotion() {
 		return
 	}
 	if envelope.EchoedEpoch == p.epoch {

@@ -22,6 +22,7 @@ package consensus
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -337,7 +338,12 @@ func (r *replica) fencePeer(p *peer, incarnation uint64) {
 	p.recordIncarnation(incarnation)
 	p.epoch++
 	if possible := p.possibleIncarnations; !slices.Contains(possible, incarnation) {
-		p.possibleIncarnations = append(possible[max(len(possible)+1-maxPossibleIncarnations, 0):], incarnation)
+		if len(possible) >= maxPossibleIncarnations {
+			// Any of them may be the live one. A new number stands for all: no receiver has seen it, so each fences p again.
+			possible = []uint64{uint64(p.id)<<32 | uint64(rand.Uint32())}
+			r.seenIncarnations[possible[0]] = true
+		}
+		p.possibleIncarnations = append(possible, incarnation)
 		r.updateKnownIncarnations()
 	}
 	delete(r.recoveryProbe, p.id)

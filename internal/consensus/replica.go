@@ -113,6 +113,9 @@ func (r *replica) restartNode(state appliedState) {
 	}
 	log.commit = log.clampIndex(max(log.commit, state.index))
 	if lastTerm := log.getLastID().term; log.term < lastTerm {
+		if GetEpoch(log.term) != GetEpoch(lastTerm) {
+			log.recoveryNonce = 0
+		}
 		log.term, log.vote = lastTerm, raft.None
 	}
 	r.write(log.buildRecord(log.getLastIndex()), nil)
@@ -146,7 +149,9 @@ func (r *replica) isVoter(id rpc.NodeID) bool {
 	return slices.Contains(r.membership.Voters, uint64(id))
 }
 
-func (r *replica) isWritable() bool { return !r.isIsolated && !r.loop.isDiskStalled() }
+func (r *replica) isWritable() bool {
+	return !r.isIsolated && !r.isAwaitingPromotion() && !r.loop.isDiskStalled()
+}
 
 func (r *replica) isRecovering() bool {
 	return r.isBehindProbe() || r.needsSnapshot() || r.hasConflict()
@@ -213,6 +218,7 @@ func (r *replica) tick() {
 	}
 	r.tickRecovery()
 	r.resolveIncarnations()
+	r.probeAnnouncedNodes()
 	r.tickRollbackEvidence()
 	r.updateBlocker()
 	if r.isLeader() {

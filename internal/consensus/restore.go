@@ -121,7 +121,7 @@ func (h *Host) installBackup(ctx context.Context, _ rpc.NodeID, request *consens
 			return
 		}
 		g.logger.Warn("restoring a backup: this replica becomes the only member")
-		r.supersedingTerm, r.hasRestoredDatabase = term, true
+		r.supersedingTerm, r.supersedingNonce, r.hasRestoredDatabase = term, generateRecoveryNonce(), true
 		r.stop(ErrResetRequired)
 		done <- nil
 	})

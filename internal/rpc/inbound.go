@@ -65,6 +65,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 		_ = connection.Close()
 		return
 	}
+	t.recordGreeting(received)
 	defer t.closeWithPeriod(period, stream, received.Peer)()
 	// A peer that dials this node is running, so the next call or probe may dial it at once.
 	peer := t.addPeer(received.Peer)

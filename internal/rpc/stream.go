@@ -67,6 +67,20 @@ func (t *Transport) buildGreeting(class Class, history History) greeting {
 	}
 }
 
+// recordGreeting takes the greeting of a peer that has been admitted.
+func (t *Transport) recordGreeting(received greeting) {
+	// At most one version is above the active one, so concurrent calls store the same.
+	if received.Version > format.GetActive() {
+		t.peerVersion.Store(received.Version)
+	}
+}
+
+// GetHighestActiveVersion returns the highest format version that this node or a peer has activated.
+// A node with an empty disk starts in the oldest one, and has no other evidence of a finalization until it has a map.
+func (t *Transport) GetHighestActiveVersion() uint32 {
+	return max(format.GetActive(), t.peerVersion.Load())
+}
+
 func (t *Transport) newStream(connection net.Conn) *stream {
 	if t.config.UsesRawTCP {
 		connection = rawtcp.Wrap(connection)

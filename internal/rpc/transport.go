@@ -93,6 +93,7 @@ type Transport struct {
 	history         atomic.Pointer[historyPeriod]
 	identity        atomic.Pointer[Identity]
 	clusterMismatch atomic.Pointer[error]
+	peerVersion     atomic.Uint32
 	slowNodes       atomic.Pointer[[]NodeID]
 
 	// storageStreams holds the streams that monitorRevocations checks.

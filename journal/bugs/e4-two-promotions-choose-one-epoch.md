@@ -6,12 +6,17 @@
 
 **Cause.** The lineage has 12 bits, of which 3 separate the voters of one membership.
 
-**Not fixed,** and no fix was built. The options:
+The options:
 
 | Option | Collision | Obstacle |
 | --- | --- | --- |
 | The node's ID as the lineage | None between nodes | IDs have 32 bits, and an erased node keeps its ID |
 | 12 further random bits from the generation's 24 | 1 in 2 million | Every comparison of generations must tell the earlier layout from the new one |
-| A random 64-bit nonce in the promotion's entry and in each envelope | Negligible | The log, the snapshots and the marks must store it, and an empty replica must adopt it |
+| A random 64-bit nonce in the promotion's entry and in each envelope | Negligible | Chosen, in a smaller form |
 
-**Test.** `TestKnownBugTwoPromotionsChooseTheSameEpoch`.
+**Fix.** The nonce is part of the log's hard state, beside the term, and of each envelope. Two nonces that differ count as two lineages. Snapshots and marks need none, since marks already compare the nonce of their term.
+A replica whose log has lost it, or that version 4 has written, matches any and adopts the first that it hears. So the old odds remain for such a replica.
+
+**Cost.** 10 bytes in each envelope and log record, only after a forced recovery.
+
+**Test.** `TestTwoPromotionsWithOneEpochIgnoreEachOther`.

@@ -1,4 +1,4 @@
-# N915: an interrupted promotion takes effect later
+# N915: an interrupted promotion takes effect later (partly fixed)
 
 **Found by** a model's search for the mistake of [N912](n912-failed-rollback-applied-later.md) elsewhere. It is shown in package consensus, and not on a cluster.
 
@@ -7,7 +7,18 @@ If the lost replicas return and nobody repeats it, the group confirms writes aga
 
 **Cause.** A later generation supersedes a replica at any time. The group has no quorum when the command runs, so it cannot commit a fence, as a rollback does.
 
-**Not fixed,** and no fix was built. The peers could refuse an epoch that has no second voter, if both sites have acknowledged an entry since their suspension. But the promoted replica is then a second leader, which must be
-reset by an earlier generation, and the replicas of the lost site were never suspended. A durable suspension on the survivors is the other candidate; it needs a way to be cancelled.
+**Rejected by reasoning.** The peers could refuse an epoch that has no second voter, if both sites have acknowledged an entry since their suspension. But the promoted replica is then a second leader, which must be
+reset by an earlier generation, and the replicas of the lost site were never suspended.
+Survivors that adopt the new epoch in advance would supersede the returning replicas, which may have confirmed entries that only the promoted one shared. A mark of the new epoch is not durable, and does not bind a leader that was only paused.
 
-**Test.** `TestKnownBugInterruptedPromotionSupersedesLaterWrites`.
+**Fix.** Before it promotes a node, the command announces that to every other replica that it has suspended. Each records the node in its log, and takes part only in probes until a later epoch supersedes it.
+No write is confirmed without a replica of each data site, so one blocked site suffices.
+
+The cancellation needs no message of its own. A suspended replica takes no envelope, and the announcement changes the peer epoch that the named node has to echo. So an echo in the old recovery epoch proves that its suspension has ended without a promotion.
+
+**Cost.** One round trip and one sync before a promotion. If the named node dies, its group waits for that node or for a repeated command, even if it was never promoted. A replica that stops between its suspension and the announcement fails the command.
+
+**Still open** if the promoted replica's partner in its site did not answer, or had a failed disk, and too few others were reached to deny a quorum. Those that return then know nothing of the command, and nothing that they can reach does.
+A site whose two replicas are blocked or dead can also regain one by a rebuild, if the other three have a quorum.
+
+**Tests.** `TestInterruptedPromotionStopsTheSurvivors`, `TestSurvivorsResumeIfTheAnnouncedNodeWasNotPromoted`, and `TestKnownBugInterruptedPromotionSupersedesLaterWrites` for the rest.

@@ -1,4 +1,4 @@
-# N924: before the finalization, a failed rollback still takes effect later (open)
+# N924: before the finalization, a failed rollback still takes effect later (partly fixed)
 
 **Found by** a model tester of the fixes to backups.
 
@@ -8,6 +8,9 @@
 
 **What changed.** The status is `degraded` then, and says that writes may be undone.
 
-**Why it is open.** A check in the leader would miss the leaders of the earlier release, and was not tried. Refusing the rollback would remove the way back from a failed upgrade.
+**Fix.** Before the finalization, a rollback [announces](n915-interrupted-promotion-applies-later.md) each shard's installation to its other replicas. That changes no applied command, so it needs no finalization.
+A check in the leader would have kept the shard readable, but has to decode each command's mutations. After the finalization the fence suffices, and nothing is announced.
 
-**Test.** `TestKnownBugRollbackStopsNoWriteInVersion4`.
+**Still open** for replicas on nodes that run version 4: they know neither mechanism. Refusing the rollback would remove the way back from a failed upgrade.
+
+**Tests.** `TestInterruptedRollbackStopsTheWritesBeforeTheFinalization`, on real processes, and `TestKnownBugRollbackStopsNoWriteInVersion4` for the rest.

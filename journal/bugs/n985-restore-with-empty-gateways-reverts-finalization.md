@@ -6,6 +6,7 @@
 
 **Cause.** The gateway sends its own active version, and with an empty disk that is the oldest one.
 
-**Not fixed,** and no fix was built. The gateway could take the highest version that a storage node reports.
+**Fix.** Each connection's greeting already has the peer's active version, and storage nodes connect to the metadata nodes to report their marks. A metadata node now reports the highest that it has met, and the restore takes the highest of those.
+The gateway cannot ask the storage nodes itself: without a map it does not know them. A storage node that lies can thus finalize an upgrade during a restore, which loses nothing.
 
-**Test.** `TestKnownBugRestoreWithEmptyGatewaysRevertsTheFinalization`.
+**Test.** `TestRestoreWithEmptyGatewaysKeepsTheFinalization`.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/format"
-	"github.com/mobula-store/mobula/internal/testenv"
 	"github.com/mobula-store/mobula/test/harness"
 )
 
@@ -54,7 +53,7 @@ func TestBackupOfAReleaseRestores(t *testing.T) {
 	})
 }
 
-func TestKnownBugRestoreWithEmptyGatewaysRevertsTheFinalization(t *testing.T) {
+func TestRestoreWithEmptyGatewaysKeepsTheFinalization(t *testing.T) {
 	c, ctx, directory := startReleaseCluster(t, previousRelease), t.Context(), t.TempDir()
 	_, err := c.East.BackUpMetadata(ctx, directory)
 	require.NoError(t, err)
@@ -78,5 +77,5 @@ func TestKnownBugRestoreWithEmptyGatewaysRevertsTheFinalization(t *testing.T) {
 	}
 	status, err := c.East.GetUpgradeStatus(ctx)
 	require.NoError(t, err)
-	testenv.ExpectBugIf(t, "N985", status.ActiveVersion < format.Current, "version %d is active", status.ActiveVersion)
+	require.EqualValues(t, format.Current, status.ActiveVersion)
 }

@@ -78,6 +78,8 @@ type HostReport struct {
 	Replicas    []*ReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The groups that this run of the node has seen without a replica or an assignment here. A replica that it has started since is new, not emptied.
 	OnceUnassignedGroups []uint32 `protobuf:"varint,5,rep,packed,name=once_unassigned_groups,json=onceUnassignedGroups,proto3" json:"once_unassigned_groups,omitempty"`
+	// The highest format version that this node, or a node that it has been connected to, has activated. Version 4 omits it.
+	HighestActiveVersion uint32 `protobuf:"varint,20,opt,name=highest_active_version,json=highestActiveVersion,proto3" json:"highest_active_version,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -145,6 +147,13 @@ func (x *HostReport) GetOnceUnassignedGroups() []uint32 {
 		return x.OnceUnassignedGroups
 	}
 	return nil
+}
+
+func (x *HostReport) GetHighestActiveVersion() uint32 {
+	if x != nil {
+		return x.HighestActiveVersion
+	}
+	return 0
 }
 
 // ReplicaReport is a consensus.Inspection.
@@ -403,7 +412,7 @@ const file_internal_cluster_clusterpb_replicas_proto_rawDesc = "" +
 	"\n" +
 	")internal/cluster/clusterpb/replicas.proto\x12\x0emobula.cluster\";\n" +
 	"\x0eInspectRequest\x12)\n" +
-	"\x10suspended_groups\x18\x01 \x03(\rR\x0fsuspendedGroups\"\xea\x01\n" +
+	"\x10suspended_groups\x18\x01 \x03(\rR\x0fsuspendedGroups\"\xa0\x02\n" +
 	"\n" +
 	"HostReport\x12)\n" +
 	"\x10topology_version\x18\x01 \x01(\x04R\x0ftopologyVersion\x12\x1d\n" +
@@ -411,7 +420,8 @@ const file_internal_cluster_clusterpb_replicas_proto_rawDesc = "" +
 	"data_sites\x18\x02 \x03(\tR\tdataSites\x12!\n" +
 	"\fdisk_problem\x18\x03 \x01(\tR\vdiskProblem\x129\n" +
 	"\breplicas\x18\x04 \x03(\v2\x1d.mobula.cluster.ReplicaReportR\breplicas\x124\n" +
-	"\x16once_unassigned_groups\x18\x05 \x03(\rR\x14onceUnassignedGroups\"\xd7\x04\n" +
+	"\x16once_unassigned_groups\x18\x05 \x03(\rR\x14onceUnassignedGroups\x124\n" +
+	"\x16highest_active_version\x18\x14 \x01(\rR\x14highestActiveVersion\"\xd7\x04\n" +
 	"\rReplicaReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\aR\x06leader\x12\x12\n" +

@@ -102,6 +102,13 @@ func (m *HostReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestActiveVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestActiveVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.OnceUnassignedGroups) > 0 {
 		var pksize2 int
 		for _, num := range m.OnceUnassignedGroups {
@@ -433,6 +440,9 @@ func (m *HostReport) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HighestActiveVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HighestActiveVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -896,6 +906,25 @@ func (m *HostReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field OnceUnassignedGroups", wireType)
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestActiveVersion", wireType)
+			}
+			m.HighestActiveVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestActiveVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

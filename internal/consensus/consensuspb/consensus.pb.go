@@ -134,6 +134,8 @@ type Envelope struct {
 	HaltReason string `protobuf:"bytes,30,opt,name=halt_reason,json=haltReason,proto3" json:"halt_reason,omitempty"`
 	// The high bits of the sender's term. See forced.go.
 	RecoveryEpoch uint64 `protobuf:"varint,40,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// Tells two promotions apart that have chosen the same epoch. It is 0 if unknown, and in version 4.
+	RecoveryNonce uint64 `protobuf:"fixed64,60,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
 	// The sender leads, and is not the only voter. It is set after a forced recovery only.
 	LeadsOtherVoters bool `protobuf:"varint,41,opt,name=leads_other_voters,json=leadsOtherVoters,proto3" json:"leads_other_voters,omitempty"`
 	// The sender has restarted, and too few running peers have confirmed its log. See rollback.go.
@@ -323,6 +325,13 @@ func (x *Envelope) GetHaltReason() string {
 func (x *Envelope) GetRecoveryEpoch() uint64 {
 	if x != nil {
 		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *Envelope) GetRecoveryNonce() uint64 {
+	if x != nil {
+		return x.RecoveryNonce
 	}
 	return 0
 }
@@ -1640,9 +1649,13 @@ type LogRecord struct {
 	PreviousTerm  uint64                 `protobuf:"varint,6,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
 	Entries       []*Entry               `protobuf:"bytes,7,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The group's log is deleted.
-	Removed       bool `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Removed bool `protobuf:"varint,8,opt,name=removed,proto3" json:"removed,omitempty"`
+	// As in Envelope.
+	RecoveryNonce uint64 `protobuf:"fixed64,20,opt,name=recovery_nonce,json=recoveryNonce,proto3" json:"recovery_nonce,omitempty"`
+	// The nodes whose promotion may yet supersede this replica. See announcement.go.
+	AnnouncedNodes []uint32 `protobuf:"fixed32,21,rep,packed,name=announced_nodes,json=announcedNodes,proto3" json:"announced_nodes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogRecord) Reset() {
@@ -1731,6 +1744,73 @@ func (x *LogRecord) GetRemoved() bool {
 	return false
 }
 
+func (x *LogRecord) GetRecoveryNonce() uint64 {
+	if x != nil {
+		return x.RecoveryNonce
+	}
+	return 0
+}
+
+func (x *LogRecord) GetAnnouncedNodes() []uint32 {
+	if x != nil {
+		return x.AnnouncedNodes
+	}
+	return nil
+}
+
+// PromotionAnnouncement names the node whose replica of group is about to be promoted.
+type PromotionAnnouncement struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
+	Node          uint32                 `protobuf:"fixed32,2,opt,name=node,proto3" json:"node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PromotionAnnouncement) Reset() {
+	*x = PromotionAnnouncement{}
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PromotionAnnouncement) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PromotionAnnouncement) ProtoMessage() {}
+
+func (x *PromotionAnnouncement) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PromotionAnnouncement.ProtoReflect.Descriptor instead.
+func (*PromotionAnnouncement) Descriptor() ([]byte, []int) {
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PromotionAnnouncement) GetGroup() uint32 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *PromotionAnnouncement) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
 type SnapshotRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Group      uint32                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"`
@@ -1744,7 +1824,7 @@ type SnapshotRequest struct {
 
 func (x *SnapshotRequest) Reset() {
 	*x = SnapshotRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1836,7 @@ func (x *SnapshotRequest) String() string {
 func (*SnapshotRequest) ProtoMessage() {}
 
 func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[19]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1849,7 @@ func (x *SnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRequest.ProtoReflect.Descriptor instead.
 func (*SnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotRequest) GetGroup() uint32 {
@@ -1812,7 +1892,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +1904,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[20]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +1917,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{20}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotChunk) GetChunkNumber() uint64 {
@@ -1876,7 +1956,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1968,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[21]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1981,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{21}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *BackupRequest) GetGroup() uint32 {
@@ -1942,7 +2022,7 @@ type BackupState struct {
 
 func (x *BackupState) Reset() {
 	*x = BackupState{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2034,7 @@ func (x *BackupState) String() string {
 func (*BackupState) ProtoMessage() {}
 
 func (x *BackupState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[22]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2047,7 @@ func (x *BackupState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupState.ProtoReflect.Descriptor instead.
 func (*BackupState) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{22}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *BackupState) GetTerm() uint64 {
@@ -1997,7 +2077,7 @@ type BackupChunk struct {
 
 func (x *BackupChunk) Reset() {
 	*x = BackupChunk{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2009,7 +2089,7 @@ func (x *BackupChunk) String() string {
 func (*BackupChunk) ProtoMessage() {}
 
 func (x *BackupChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[23]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2022,7 +2102,7 @@ func (x *BackupChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupChunk.ProtoReflect.Descriptor instead.
 func (*BackupChunk) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{23}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *BackupChunk) GetData() []byte {
@@ -2052,7 +2132,7 @@ type RestoreChunk struct {
 
 func (x *RestoreChunk) Reset() {
 	*x = RestoreChunk{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2144,7 @@ func (x *RestoreChunk) String() string {
 func (*RestoreChunk) ProtoMessage() {}
 
 func (x *RestoreChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[24]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2157,7 @@ func (x *RestoreChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreChunk.ProtoReflect.Descriptor instead.
 func (*RestoreChunk) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{24}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RestoreChunk) GetGroup() uint32 {
@@ -2128,7 +2208,7 @@ type InstallRequest struct {
 
 func (x *InstallRequest) Reset() {
 	*x = InstallRequest{}
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2220,7 @@ func (x *InstallRequest) String() string {
 func (*InstallRequest) ProtoMessage() {}
 
 func (x *InstallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[25]
+	mi := &file_internal_consensus_consensuspb_consensus_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2233,7 @@ func (x *InstallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallRequest.ProtoReflect.Descriptor instead.
 func (*InstallRequest) Descriptor() ([]byte, []int) {
-	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{25}
+	return file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *InstallRequest) GetGroup() uint32 {
@@ -2193,7 +2273,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tenvelopes\x18\x01 \x03(\v2\x1a.mobula.consensus.EnvelopeR\tenvelopes\x12*\n" +
 	"\x11spare_credit_rate\x182 \x01(\x11R\x0fspareCreditRate\x12&\n" +
 	"\x0flate_tick_count\x18\f \x01(\rR\rlateTickCount\x12\x17\n" +
-	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\xea\t\n" +
+	"\ais_slow\x18\r \x01(\bR\x06isSlow\"\x91\n" +
+	"\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12-\n" +
@@ -2222,7 +2303,8 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"state_hash\x18\x0f \x01(\v2\x1b.mobula.consensus.StateHashR\tstateHash\x12\x1f\n" +
 	"\vhalt_reason\x18\x1e \x01(\tR\n" +
 	"haltReason\x12%\n" +
-	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\x12,\n" +
+	"\x0erecovery_epoch\x18( \x01(\x04R\rrecoveryEpoch\x12%\n" +
+	"\x0erecovery_nonce\x18< \x01(\x06R\rrecoveryNonce\x12,\n" +
 	"\x12leads_other_voters\x18) \x01(\bR\x10leadsOtherVoters\x12\x1e\n" +
 	"\n" +
 	"unverified\x18* \x01(\bR\n" +
@@ -2353,7 +2435,7 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"haltReason\x12\x1b\n" +
 	"\tgap_index\x18\x0e \x01(\x04R\bgapIndex\"A\n" +
 	"\bLogFrame\x125\n" +
-	"\arecords\x18\x01 \x03(\v2\x1b.mobula.consensus.LogRecordR\arecords\"\xfa\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x1b.mobula.consensus.LogRecordR\arecords\"\xca\x02\n" +
 	"\tLogRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x12\n" +
@@ -2362,7 +2444,12 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0eprevious_index\x18\x05 \x01(\x04R\rpreviousIndex\x12#\n" +
 	"\rprevious_term\x18\x06 \x01(\x04R\fpreviousTerm\x121\n" +
 	"\aentries\x18\a \x03(\v2\x17.mobula.consensus.EntryR\aentries\x12\x18\n" +
-	"\aremoved\x18\b \x01(\bR\aremoved\"\x90\x01\n" +
+	"\aremoved\x18\b \x01(\bR\aremoved\x12%\n" +
+	"\x0erecovery_nonce\x18\x14 \x01(\x06R\rrecoveryNonce\x12'\n" +
+	"\x0fannounced_nodes\x18\x15 \x03(\aR\x0eannouncedNodes\"A\n" +
+	"\x15PromotionAnnouncement\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\aR\x04node\"\x90\x01\n" +
 	"\x0fSnapshotRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -2408,34 +2495,35 @@ func file_internal_consensus_consensuspb_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_consensus_consensuspb_consensus_proto_goTypes = []any{
-	(*Packet)(nil),          // 0: mobula.consensus.Packet
-	(*Envelope)(nil),        // 1: mobula.consensus.Envelope
-	(*Notice)(nil),          // 2: mobula.consensus.Notice
-	(*LeaseOffer)(nil),      // 3: mobula.consensus.LeaseOffer
-	(*LeaseReply)(nil),      // 4: mobula.consensus.LeaseReply
-	(*Promise)(nil),         // 5: mobula.consensus.Promise
-	(*Message)(nil),         // 6: mobula.consensus.Message
-	(*Entry)(nil),           // 7: mobula.consensus.Entry
-	(*Proposal)(nil),        // 8: mobula.consensus.Proposal
-	(*ProbeReply)(nil),      // 9: mobula.consensus.ProbeReply
-	(*ShutdownRecord)(nil),  // 10: mobula.consensus.ShutdownRecord
-	(*Mark)(nil),            // 11: mobula.consensus.Mark
-	(*MarkReport)(nil),      // 12: mobula.consensus.MarkReport
-	(*MarkList)(nil),        // 13: mobula.consensus.MarkList
-	(*StateHash)(nil),       // 14: mobula.consensus.StateHash
-	(*Membership)(nil),      // 15: mobula.consensus.Membership
-	(*AppliedState)(nil),    // 16: mobula.consensus.AppliedState
-	(*LogFrame)(nil),        // 17: mobula.consensus.LogFrame
-	(*LogRecord)(nil),       // 18: mobula.consensus.LogRecord
-	(*SnapshotRequest)(nil), // 19: mobula.consensus.SnapshotRequest
-	(*SnapshotChunk)(nil),   // 20: mobula.consensus.SnapshotChunk
-	(*BackupRequest)(nil),   // 21: mobula.consensus.BackupRequest
-	(*BackupState)(nil),     // 22: mobula.consensus.BackupState
-	(*BackupChunk)(nil),     // 23: mobula.consensus.BackupChunk
-	(*RestoreChunk)(nil),    // 24: mobula.consensus.RestoreChunk
-	(*InstallRequest)(nil),  // 25: mobula.consensus.InstallRequest
+	(*Packet)(nil),                // 0: mobula.consensus.Packet
+	(*Envelope)(nil),              // 1: mobula.consensus.Envelope
+	(*Notice)(nil),                // 2: mobula.consensus.Notice
+	(*LeaseOffer)(nil),            // 3: mobula.consensus.LeaseOffer
+	(*LeaseReply)(nil),            // 4: mobula.consensus.LeaseReply
+	(*Promise)(nil),               // 5: mobula.consensus.Promise
+	(*Message)(nil),               // 6: mobula.consensus.Message
+	(*Entry)(nil),                 // 7: mobula.consensus.Entry
+	(*Proposal)(nil),              // 8: mobula.consensus.Proposal
+	(*ProbeReply)(nil),            // 9: mobula.consensus.ProbeReply
+	(*ShutdownRecord)(nil),        // 10: mobula.consensus.ShutdownRecord
+	(*Mark)(nil),                  // 11: mobula.consensus.Mark
+	(*MarkReport)(nil),            // 12: mobula.consensus.MarkReport
+	(*MarkList)(nil),              // 13: mobula.consensus.MarkList
+	(*StateHash)(nil),             // 14: mobula.consensus.StateHash
+	(*Membership)(nil),            // 15: mobula.consensus.Membership
+	(*AppliedState)(nil),          // 16: mobula.consensus.AppliedState
+	(*LogFrame)(nil),              // 17: mobula.consensus.LogFrame
+	(*LogRecord)(nil),             // 18: mobula.consensus.LogRecord
+	(*PromotionAnnouncement)(nil), // 19: mobula.consensus.PromotionAnnouncement
+	(*SnapshotRequest)(nil),       // 20: mobula.consensus.SnapshotRequest
+	(*SnapshotChunk)(nil),         // 21: mobula.consensus.SnapshotChunk
+	(*BackupRequest)(nil),         // 22: mobula.consensus.BackupRequest
+	(*BackupState)(nil),           // 23: mobula.consensus.BackupState
+	(*BackupChunk)(nil),           // 24: mobula.consensus.BackupChunk
+	(*RestoreChunk)(nil),          // 25: mobula.consensus.RestoreChunk
+	(*InstallRequest)(nil),        // 26: mobula.consensus.InstallRequest
 }
 var file_internal_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	1,  // 0: mobula.consensus.Packet.envelopes:type_name -> mobula.consensus.Envelope
@@ -2477,7 +2565,7 @@ func file_internal_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -350,8 +350,13 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 	}
 	amendment.Known, amendment.NeedsSalvage = r.MergeKnownRows(knownMap), true
 	amendment.KeepsLaterBuckets = len(r.uploads) < len(r.ListGroups())
-	if format.GetActive() >= format.Version5 {
-		amendment.ActiveVersion = format.GetActive()
+	// With empty disks, only the storage nodes know of a finalization.
+	activeVersion := format.GetActive()
+	for _, report := range v.Reports {
+		activeVersion = max(activeVersion, min(report.HighestActiveVersion, format.Current))
+	}
+	if activeVersion >= format.Version5 {
+		amendment.ActiveVersion = activeVersion
 	}
 	groups := r.groups
 	if r.isRollback && r.FindLeader(cluster.ControlGroup) != nil {
@@ -390,6 +395,12 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 	return nil
 }
 
+// needsAnnouncement is false if the fences of a rollback stop the writes, which leaves the groups readable.
+// Before format version 5 they stop only locks.
+func (r *restoration) needsAnnouncement(group consensus.GroupID) bool {
+	return !r.isRollback || group != cluster.ControlGroup && format.GetActive() < format.Version5
+}
+
 // replaceGroups starts a new epoch in each of groups, which v has suspended.
 func (s *Service) replaceGroups(ctx context.Context, r *restoration, v topology.View, groups []consensus.GroupID, backup *api.Backup,
 	amendment *clusterpb.BackupAmendment,
@@ -414,16 +425,24 @@ func (s *Service) replaceGroups(ctx context.Context, r *restoration, v topology.
 				command = amendmentCommand
 			}
 			index := slices.IndexFunc(r.uploads, func(upload api.BackupGroup) bool { return upload.Group == uint32(group) })
+			target := source.Node
+			if index >= 0 {
+				target = rpc.ComputeNodeID(r.uploads[index].Node)
+			}
+			if r.needsAnnouncement(group) {
+				if err := v.AnnouncePromotion(ctx, s.member, group, target); err != nil {
+					return err
+				}
+			}
 			if index < 0 {
-				return s.member.PromoteReplica(ctx, source.Node, group, highestTerm, command)
+				return s.member.PromoteReplica(ctx, target, group, highestTerm, command)
 			}
 			request, err := buildInstallRequest(backup, group, amendment)
 			if err != nil {
 				return err
 			}
 			request.HighestTerm = highestTerm
-			_, err = consensus.InstallBackupMethod.Call(ctx, s.member.GetTransport(), rpc.ComputeNodeID(r.uploads[index].Node),
-				request)
+			_, err = consensus.InstallBackupMethod.Call(ctx, s.member.GetTransport(), target, request)
 			return err
 		})
 	}

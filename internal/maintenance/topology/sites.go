@@ -12,6 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
@@ -253,6 +254,9 @@ func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.Chang
 			if err != nil {
 				return rpc.Errorf(rpc.NotReady, "%s cannot be recovered: %w", FormatGroup(group), err)
 			}
+			if err := v.AnnouncePromotion(ctx, a.member, group, chosen.Node); err != nil {
+				return err
+			}
 			if group == cluster.ControlGroup {
 				return a.member.PromoteReplica(ctx, chosen.Node, group, chosen.highestTerm, suspension)
 			}
@@ -260,6 +264,25 @@ func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.Chang
 		})
 	}
 	return promotions.Wait()
+}
+
+// AnnouncePromotion keeps the other replicas of group, which v has suspended, from resuming while node may have been promoted.
+// It leaves out those that could not record that, and those of version 4.
+func (v View) AnnouncePromotion(ctx context.Context, member *cluster.Member, group consensus.GroupID, node rpc.NodeID) error {
+	ctx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	defer cancel()
+	var calls errgroup.Group
+	for _, replica := range v.ListReplicas(group) {
+		if report := v.Reports[replica.Node]; replica.Node == node || replica.Failure != "" || report.DiskProblem != "" || report.HighestActiveVersion == 0 {
+			continue
+		}
+		calls.Go(func() error {
+			request := &consensuspb.PromotionAnnouncement{Group: uint32(group), Node: uint32(node)}
+			_, err := consensus.AnnouncePromotionMethod.Call(ctx, member.GetTransport(), replica.Node, request)
+			return err
+		})
+	}
+	return calls.Wait()
 }
 
 // AddSite starts the restoration of a removed site. The Controller completes it.
