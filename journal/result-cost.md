@@ -62,3 +62,5 @@ Pebble's splice helps only adjacent keys. A second for `files` needs fewer rows 
 
 In the simulation with 50,000 inputs, a quarter of the tasks with a file ran twice. The likely cause is that a task which waits for its copies looks queued, so that its other holder takes it.
 With 200,000 inputs none did, because the results' backlog stops such assignments. That was left as it is.
+
+[files-in-one-second.md](files-in-one-second.md) continues.
