@@ -14,7 +14,7 @@ A batch of results reserves, reads the job's record, commits and links. Each sha
 | | Before | 1,666 |
 | A round waited for a slot, of which links had one, and then sent a shard eight entries at a time | A round that fills one entry for each shard starts at once. Another waits 10 ms for the batches that left with it. Links have two slots | 1,545 |
 | A batch held its place among the 12 while it linked. Every read of a shard waited for its unapplied reservations and links, and the read of the record for the job's results too | A batch leaves the window at its commit. A reservation names no key, a link the common prefix of its keys, and results only the job's counts | 1,282 |
-| A shard admits 1,536 credits at once, and a file was charged one | Half a credit, which is about what it now costs. This is part of the [pacing policy](pacing.md), and not of the commits below | 1,140, 1,126, 1,121 |
+| A shard admits 1,536 credits at once, and a file was charged one | Half a credit, which is about what it now costs | 1,140, 1,126, 1,121 |
 
 Rows with one figure are single runs. On 476 nodes the last row took 1,122 and 1,114 ms. The narrower keys also spare users' GETs a wait during any job with files, which I did not time.
 

@@ -21,6 +21,9 @@ var ErrBackupPending = errors.New("a backup of the metadata is being taken")
 
 var errKeyReserved = rpc.Errorf(rpc.NotReady, "a job is publishing a file under the key")
 
+// filesPerCredit charges a file 10 µs for its reservation and its link. See journal/files-in-one-second.md.
+const filesPerCredit = 2
+
 // FileBatch is a request for files of any shards.
 type FileBatch struct {
 	// Header has no files.
@@ -183,7 +186,7 @@ func (c *Client) applyFileBatch(
 		mutation := newMutation(part)
 		// The reservation pays for the link too, because writes and snapshots wait for that.
 		if mutation.GetReserveFiles() != nil {
-			ctx = credit.WithWork(ctx, credit.Work{Class: credit.Job, Cost: uint32(len(files))})
+			ctx = credit.WithWork(ctx, credit.Work{Class: credit.Job, Cost: uint32(len(files) / filesPerCredit)})
 		}
 		outcome, err := c.applyToShard(ctx, shardID, mutation, direct)
 		rejections := make([]error, len(files))
