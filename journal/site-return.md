@@ -43,3 +43,29 @@ A return that begins under format version 4 cannot count on the other nodes. The
 - Changes of copies went into the users' batches and took no credit. They now have their own, two in flight for each shard, in the maintenance class.
 - An object that was written during the absence has two copies in the survivor. Removing one takes two verifying reads, a refresh of the map and a second log entry, and makes nothing safer. The first passes leave that out, and start at the scan's position, so a new leader does not read what is done.
 - A node that takes writes verifies with one read in flight, for half of the time; an idle one with eight.
+
+## Measured
+
+`scripts/measure-site-return`, before and after the change in turn, with objects of 4 KiB. All 20 processes shared three cores of a loaded machine, which were saturated in both versions, so this shows the work for each copy and not the cap.
+
+| Case | | Before | After |
+| --- | --- | --- | --- |
+| 60,000 kept and 40,000 missing, no writes | Copies a second | 1,680, 1,915, 1,571 | 3,450, 3,428, 3,669 |
+| | Seconds until `active` | 44, 33, 41 | 31, 36, 26 |
+| 10,000 kept and 30,000 missing, beside 300 writes a second | Copies a second | 1,416, 1,279, 1,547 | 2,852, 3,131, 3,160 |
+| | Seconds until `active` | 38, 40, 35 | 30, 22, 19 |
+| | The writes' p50 and p99 in ms | 171 / 577, 214 / 503, 175 / 498 | 138 / 517, 103 / 313, 41 / 147 |
+
+The doubling is mostly the postponed removal of second copies, which still follows. The later runs beside writes also have a lower minimum share of credit than the earlier version.
+The writes' p50 is 23 to 35 ms before the transfers. It rises so far because seven metadata nodes each take their minimum share of the same three cores.
+
+In a profile, a change cost a host about 67 µs, including its part of the leaders' calls, hence `copyChangeCost`. A target took about 0.15 ms for a copy and its verification, and a source 0.05 ms.
+Extrapolated to 16 shards on eight hosts of four cores, 30,000 copies a second take one core of each.
+
+## What stands in the way
+
+- A shard has 256 transfers in flight, and each takes three round trips between the sites at worst, and its wait for a batch. By that count, 16 shards move about 50,000 copies a second.
+- The default bandwidth allows 256 small copies a second for each storage node, so 30,000 need 118 nodes or a higher setting.
+- The scan that follows the transfers reads 50,000 records a second in each shard: six minutes for 300 million. The nodes' reads of 1 PB take hours, whatever else is done.
+- A node of the site that is down stops each shard's scan at its first copy, until it returns or its copies have been made again.
+- A copy that no node can supply keeps the site joining, as before. The status now names its node.
