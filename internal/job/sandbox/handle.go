@@ -48,6 +48,7 @@ type runnerHandle struct {
 	// mountNamespace makes the node, and not a runner of the lowest weight, take the machine's mount lock to destroy it.
 	// It is nil before Linux 6.11.
 	mountNamespace *os.File
+	mounts         mountRemover
 	// cgroup is nil without cgroups.
 	cgroup       *cgroup
 	oomKillCount int64
@@ -86,11 +87,15 @@ func (m *Manager) prepareRunner(directory string, root Root, hasTerminal bool) (
 		}
 	}
 	if err == nil {
-		err = h.sendSetup(m.newRootRequest(root, hasTerminal), descriptors...)
+		descriptors, err = h.sendSetup(m.newRootRequest(root, hasTerminal), descriptors...)
+	}
+	if err == nil && len(descriptors) == 0 {
+		err = errors.New("the runner's directory of retired mounts was not received: too many open files")
 	}
 	if err != nil {
 		return nil, h.abandon(err)
 	}
+	h.mounts.directory = os.NewFile(uintptr(descriptors[0]), "retired mounts")
 	return h, nil
 }
 
@@ -120,7 +125,7 @@ func (s *Sandbox) setUpRunner() error {
 		}
 	}
 	coreDescription, maxCoreID := readHostCores()
-	err := s.runner.sendSetup(&sandboxpb.Setup{
+	listeners, err := s.runner.sendSetup(&sandboxpb.Setup{
 		JobId:               s.spec.JobID,
 		CpuLimit:            limits.CPU,
 		MemoryLimitBytes:    limits.MemoryBytes,
@@ -139,21 +144,20 @@ func (s *Sandbox) setUpRunner() error {
 		AllowsDamagedInputs: s.spec.AllowsDamagedInputs,
 		KeepsPriority:       s.spec.keepsPriority,
 	})
-	if listener := s.runner.affinityListener; listener != nil {
-		go serveAffinityCalls(listener, getCoreCount(limits.CPU))
+	if len(listeners) > 0 {
+		s.runner.affinityListener = newPolledFile(listeners[0])
+		go serveAffinityCalls(s.runner.affinityListener, getCoreCount(limits.CPU))
 	}
 	return err
 }
 
-func (h *runnerHandle) sendSetup(setup message, descriptors ...int) error {
+// sendSetup returns the descriptors of the reply.
+func (h *runnerHandle) sendSetup(setup message, descriptors ...int) ([]int, error) {
 	if err := h.requests.send(setup, descriptors...); err != nil {
-		return fmt.Errorf("%w: %w", errRunnerLost, err)
+		return nil, fmt.Errorf("%w: %w", errRunnerLost, err)
 	}
 	_, descriptors, err := h.receiveReply()
-	if len(descriptors) > 0 {
-		h.affinityListener = newPolledFile(descriptors[0])
-	}
-	return err
+	return descriptors, err
 }
 
 func toAbsolutePaths(paths []string) (absolutePaths [][]byte) {
@@ -358,7 +362,7 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 		runnerCPUCounter.Add(runnerTime)
 		programCPUCounter.Add(programTime)
 		h.lastReply, h.lastCPUMicroseconds = reply, runnerTime+programTime
-		return reply.Failure, nil
+		return reply.Failure, h.mounts.startRemoval(reply.RetiredMountCount)
 	}
 }
 
@@ -435,6 +439,7 @@ func (h *runnerHandle) stop() (diagnostics string) {
 	}
 	// Close accepts a nil file.
 	_ = errors.Join(h.process.Close(), h.replyFile.Close(), h.diagnostics.Close(), h.affinityListener.Close())
+	h.mounts.close()
 	_ = h.mountNamespace.Close()
 	if h.cgroup != nil {
 		h.cgroup.remove()

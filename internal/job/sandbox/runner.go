@@ -119,7 +119,12 @@ func (r *Runner) setUpRoot() (*sandboxpb.Root, error) {
 	if err := errors.Join(r.inputs.open(), r.events.open(), joinCgroups(descriptors)); err != nil {
 		return nil, err
 	}
-	return root, r.replies.send(&sandboxpb.Reply{})
+	retiredMounts, err := openDirectory(unix.AT_FDCWD, writableRetiredMounts)
+	if err != nil {
+		return nil, err
+	}
+	defer closeAll(retiredMounts)
+	return root, r.replies.send(&sandboxpb.Reply{}, retiredMounts)
 }
 
 func (r *Runner) setUpJob(root *sandboxpb.Root) error {
@@ -175,10 +180,10 @@ func (r *Runner) serveRequest() error {
 	if err != nil {
 		return err
 	}
-	if err := r.sendResult(reply); err != nil {
+	if err := r.inputs.withdraw(request); err != nil {
 		return err
 	}
-	return r.inputs.withdraw(request)
+	return r.sendResult(reply)
 }
 
 func (r *Runner) runRequest(request *sandboxpb.Request, descriptors []int) (*sandboxpb.Reply, error) {
