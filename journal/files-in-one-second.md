@@ -73,4 +73,5 @@ times their interval. Without that, 7% remain, and 1 to 2% with 210 tasks for a 
 - **Credit.** With a host that stays at 80%, the scenario `files` takes 5.0 s even at half a credit, under the lower minimum share that jobs now have.
 - **The scheduler** needs 20 µs for a task, which is 1 s on its four cores. Its profile is flat: none of compressing, encoding and decoding has much over a tenth.
 - **Round trips.** 65,536 results may wait at once, for three commits each. At 55 ms that is 0.5 s for 200,000, beside the 0.35 s of a job's start and end.
+- **The backlog stops the last tasks too.** On 476 real nodes before these changes, 90% of the nodes had ended after 0.5 s, and a few got their last tasks only after 1.3 to 3.4 s, when three quarters of the limit remained.
 - **A row for each writer.** Among 476 nodes nearly every file of an entry has another writer, whose report and row are about 40% of what the benchmark still does until the reply. A stored stdout pays the same.

@@ -28,9 +28,10 @@ from 476 simulated nodes over such a link, and adds one suspect at a time. Simul
 
 - **My guesses were wrong.** The listing and its credit cost a millisecond, since they overlap the reads; with a busy metadata host the whole listing takes 0.5 s. The read-ahead hides the stalls.
   [The memory budget](bugs/n832-job-cat-exhausted-gateways.md) does not bind either: a stream reserves about 150 MB, and may read ahead up to 512.
-- **The last row has the measured time.** Those machines pass all their packets through [one thread](full-layout.md), and a gateway receives each byte and sends it again. So its limit there is twice the time
-  of the TCP streams, which crossed each machine once. One saturated core beside the gateway's own 0.4 is also the 66% idle. That is an inference: no sample of that thread was taken.
-  A network card is full duplex, so I did not spread one stream over several gateways, which would need a framing of the outputs in the API.
+- **The last row has the measured time.** A gateway receives each byte and sends it again, while the TCP streams crossed each machine once. Two later streams on 476 real nodes took 9.3 and 12.3 s, of which they waited
+  0.1 and 0.3 s for the listing, 0.4 and 0.3 s for bytes, and **8.8 and 11.7 s in their writes to the client**. In the first the gateway received 93 and sent 94 MB/s, together about the rate of the TCP streams.
+  I had blamed [the one thread](full-layout.md) that carries those machines' packets, but networking took only half a core. So the limit is either a rate that both directions share outside the machine, or that of a single TCP stream;
+  one stream with and without traffic in the other direction would tell. I did not spread a stream over several connections or gateways, which would need a framing of the outputs in the API.
 - **The first stream opened up to 1,900 connections.** Ranges were `Bulk` calls, which rotate over four connections to each node, and a hedge opens four more to the other site. A reply of up to 64 KiB from the same site now
   uses the connection for small blobs, which a gateway that takes writes has open and warm. Reducers save the same connections. The simulation has no TLS, so that gain is not measured.
 - **All 13 batches were requested at once,** so the first arrived with the last, in a burst of 100 MB from 238 nodes. Now four arrive at a time, and one that lacks only its late replies no longer counts.
