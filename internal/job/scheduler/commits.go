@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	// maxBatchesInFlight bounds one shard's unanswered batches.
-	maxBatchesInFlight = 12
+	// A shard may have baseBatchesInFlight unanswered batches, and one more for each that it has finished within
+	// recentBatchDuration, up to maxBatchesInFlight. So the extra ones delay another job's batch by about that duration at most.
+	baseBatchesInFlight, maxBatchesInFlight = 12, 24
+	recentBatchDuration                     = 100 * time.Millisecond
 	// maxBatchResultCount bounds the time for which a batch delays the writes behind it in the log.
 	maxBatchResultCount = 256
 	// A log entry costs as much as hundreds of results. So batches that are not full leave together, at intervals of
@@ -27,6 +29,10 @@ const (
 	maxBatchSize = 256 << 10
 	// Assignments stop at maxUncommittedCount results, and resume at three quarters of it.
 	maxUncommittedCount = 1 << 16
+	// maxPlainUncommittedCount replaces it while all results are small and hold nothing on their nodes. The lower
+	// limit is less than 16 fast shards have in flight.
+	maxPlainUncommittedCount = 1 << 18
+	maxPlainResultSize       = 384
 )
 
 // commitStatus is what a shard has decided for a result.
@@ -65,6 +71,8 @@ type commitQueue struct {
 	batches [][]commit
 	// lastBatchSize is the bytes of the last batch.
 	lastBatchSize, inFlightCount int
+	// finishTimes are those of the last batches, oldest first.
+	finishTimes []time.Duration
 }
 
 // failTask queues the commit of a failure for a task without attempts.
@@ -93,6 +101,9 @@ func (m *machine) queueCommit(c commit) {
 	m.commitQueues[c.task.shard].pushCommit(c, (m.unfinishedCount-m.uncommittedCount)/len(m.commitQueues))
 	c.task.state = taskCommitting
 	m.uncommittedCount++
+	if c.keeper != nil || c.outcome.GetHasFiles() || len(c.result) > maxPlainResultSize {
+		m.backlogLimit = min(m.backlogLimit, maxUncommittedCount)
+	}
 	m.budget.isBacklogged = m.budget.isBacklogged || m.uncommittedCount >= m.backlogLimit
 }
 
@@ -104,7 +115,7 @@ func (m *machine) takeBatches() (batches []*commitBatch) {
 	isIntervalOver := m.now >= m.nextCommitAt
 	for shard := range m.commitQueues {
 		queue := &m.commitQueues[shard]
-		for queue.isDue(isIntervalOver || m.hasAllResults()) {
+		for queue.expireFinishTimes(m.now); queue.isDue(isIntervalOver || m.hasAllResults()); {
 			batches = append(batches, &commitBatch{uint32(shard), queue.takeCommits()})
 			queue.inFlightCount++
 		}
@@ -129,8 +140,14 @@ func (q *commitQueue) pushCommit(c commit, expectedCount int) {
 	q.lastBatchSize += c.estimateSize()
 }
 
+func (q *commitQueue) expireFinishTimes(now time.Duration) {
+	for len(q.finishTimes) > maxBatchesInFlight-baseBatchesInFlight || len(q.finishTimes) > 0 && now-q.finishTimes[0] > recentBatchDuration {
+		q.finishTimes = q.finishTimes[1:]
+	}
+}
+
 func (q *commitQueue) isDue(acceptsPartialBatch bool) bool {
-	return len(q.batches) > 0 && q.inFlightCount < maxBatchesInFlight && (len(q.batches) > 1 || q.isLastBatchFull() || acceptsPartialBatch)
+	return len(q.batches) > 0 && q.inFlightCount < baseBatchesInFlight+len(q.finishTimes) && (len(q.batches) > 1 || q.isLastBatchFull() || acceptsPartialBatch)
 }
 
 func (q *commitQueue) takeCommits() []commit {
@@ -142,6 +159,7 @@ func (q *commitQueue) takeCommits() []commit {
 // handleBatch applies the statuses of a batch from flush. Every commit has its outcome by now.
 func (m *machine) handleBatch(batch *commitBatch) {
 	m.commitQueues[batch.shard].inFlightCount--
+	m.commitQueues[batch.shard].finishTimes = append(m.commitQueues[batch.shard].finishTimes, m.now)
 	m.uncommittedCount -= len(batch.commits)
 	batch.prefetchTasks()
 	for _, c := range batch.commits {

@@ -68,3 +68,31 @@ func TestPartialBatchWaitsForTheCommitIntervalOrTheLastResult(t *testing.T) {
 	require.Len(t, commitResult()[0].commits, 2)
 	require.Len(t, commitResult(), 1, "the last result of the stage")
 }
+
+func TestFastShardGetsMoreBatchesInFlight(t *testing.T) {
+	for latency, expectedCount := range map[time.Duration]int{50 * time.Millisecond: maxBatchesInFlight, time.Second: baseBatchesInFlight + 2} {
+		m := newMachine(1)
+		for range 200 * maxBatchResultCount {
+			m.unfinishedCount++
+			m.queueCommit(commit{task: &task{}, outcome: plainOutcome})
+		}
+		inFlight := m.takeBatches()
+		require.Len(t, inFlight, baseBatchesInFlight)
+		for range 100 {
+			m.now += latency / baseBatchesInFlight
+			m.handleBatch(inFlight[0])
+			inFlight = append(inFlight[1:], m.takeBatches()...)
+		}
+		require.Len(t, inFlight, expectedCount)
+	}
+}
+
+func TestRetainedResultLowersTheBacklogLimit(t *testing.T) {
+	m := newMachine(1)
+	for range maxUncommittedCount {
+		m.queueCommit(commit{task: &task{}, outcome: plainOutcome})
+	}
+	require.False(t, m.budget.isBacklogged)
+	m.queueCommit(commit{task: &task{}, outcome: plainOutcome, keeper: m.getNode(1)})
+	require.True(t, m.budget.isBacklogged)
+}

@@ -101,7 +101,7 @@ type machine struct {
 }
 
 func newMachine(seed uint64) *machine {
-	return &machine{nodeByID: map[rpc.NodeID]*node{}, cursor: seed, backlogLimit: maxUncommittedCount}
+	return &machine{nodeByID: map[rpc.NodeID]*node{}, cursor: seed, backlogLimit: maxPlainUncommittedCount}
 }
 
 func (m *machine) getNode(id rpc.NodeID) *node {
