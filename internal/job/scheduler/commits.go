@@ -104,7 +104,12 @@ func (m *machine) queueCommit(c commit) {
 	if c.keeper != nil || c.outcome.GetHasFiles() || len(c.result) > maxPlainResultSize {
 		m.backlogLimit = min(m.backlogLimit, maxUncommittedCount)
 	}
-	m.budget.isBacklogged = m.budget.isBacklogged || m.uncommittedCount >= m.backlogLimit
+	m.budget.isBacklogged = m.budget.isBacklogged || m.uncommittedCount >= m.backlogLimit && !m.hasFewInputsLeft()
+}
+
+// hasFewInputsLeft reports whether the remaining inputs would add little to a backlog. After a pause they would run, and commit, alone.
+func (m *machine) hasFewInputsLeft() bool {
+	return m.hasAllInputs && m.unfinishedCount-m.uncommittedCount <= m.backlogLimit/4
 }
 
 // hasAllResults reports whether the unfinished tasks only wait for their commits.
@@ -183,7 +188,7 @@ func (m *machine) handleBatch(batch *commitBatch) {
 			m.restartRejectedTask(c.task)
 		}
 	}
-	if m.budget.isBacklogged && m.uncommittedCount <= m.backlogLimit*3/4 {
+	if m.budget.isBacklogged && (m.uncommittedCount <= m.backlogLimit*3/4 || m.hasFewInputsLeft()) {
 		m.budget.isBacklogged, m.saturated = false, nil
 		for _, n := range m.nodes {
 			// The node has waited for the commits, so its rate says nothing of its own backlog.

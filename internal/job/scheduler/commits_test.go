@@ -96,3 +96,13 @@ func TestRetainedResultLowersTheBacklogLimit(t *testing.T) {
 	m.queueCommit(commit{task: &task{}, outcome: plainOutcome, keeper: m.getNode(1)})
 	require.True(t, m.budget.isBacklogged)
 }
+
+func TestLastInputsRunDespiteBacklog(t *testing.T) {
+	s := newSimulation(t, 1, 4, 1)
+	s.maxCommitDelay, s.machine.backlogLimit, s.machine.hasAllInputs = time.Minute, 100, true
+	s.addRandomTasks(120)
+	for range 2 * time.Second / simulationStep {
+		s.step()
+	}
+	require.True(t, s.machine.hasAllResults())
+}

@@ -65,7 +65,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	}
 	if err = group.Wait(); err == nil {
 		r.post(func() {
-			r.totalInputCount = r.inputCount
+			r.totalInputCount, r.machine.hasAllInputs = r.inputCount, true
 			r.machine.startHeldTasks()
 		})
 		r.markListed()

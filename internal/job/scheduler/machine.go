@@ -75,6 +75,8 @@ type machine struct {
 	// commitQueues is indexed by shard. uncommittedCount counts the results in them and in unanswered batches.
 	commitQueues                   []commitQueue
 	uncommittedCount, backlogLimit int
+	// hasAllInputs is set from the end of the listing until the next stage.
+	hasAllInputs bool
 	// nextCommitAt ends the commit interval.
 	stageStart, nextCommitAt time.Duration
 
@@ -155,7 +157,7 @@ func (m *machine) withdrawAttempt(a *attempt) {
 // beginStage starts a stage that already has the rows in counts.
 func (m *machine) beginStage(counts stageCounts) {
 	m.counts, m.sampleCount, m.sampleSize, m.sampleDuration = counts, 0, 0, 0
-	m.stageStart, m.nextCommitAt = m.now, m.now
+	m.stageStart, m.nextCommitAt, m.hasAllInputs = m.now, m.now, false
 }
 
 func (m *machine) addTask(spec taskSpec) {
