@@ -108,3 +108,12 @@ No run had 20 quiet cores, so **none decides the scripts at their full size.** E
 
 A host that takes a quarter of the CPU time leaves less than the offered 85%, so the failure may be no more than that. It still shows the cost of the excess: the confirmed rate fell to half of the peak.
 [Real servers](../write-limits.md) showed two other causes, which are [fixed](../lagging-replicas.md).
+
+## The scripts on version 5
+
+One run each of 4b12b43, at full size on a quiet 32-core guest, after [the cuts in a write's CPU time](../write-cpu.md). Every key read back. **The bug still shows, at a higher rate.**
+
+| Script | Peak; offered | Result |
+| --- | --- | --- |
+| Pause, at 85% | 29,071; 24,710 | No verdict: the overload began with the deletes, before the pause. Half of the run confirmed 17,000 to 21,200 a second, and 251 PUTs failed |
+| Burst, at 70% | 29,473; 20,631 | Pass, without an error. The p99 was 90 to 140 ms before, 2.5 s in the 5 s after the burst, 200 ms in the next, and then 124 to 184 ms |
