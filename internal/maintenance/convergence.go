@@ -241,6 +241,8 @@ type convergencePass struct {
 	readRecords func(context.Context, pageVisitor) error
 	// keepsSurplus leaves out the steps that add no copy.
 	keepsSurplus bool
+	// window, unless zero, replaces defaultWindow.
+	window int64
 	// waitForMove precedes the move of each blob, and recordMove follows its success. Both may be nil.
 	waitForMove func(context.Context) error
 	recordMove  func(first step)
@@ -250,6 +252,7 @@ type convergencePass struct {
 func (w *shardWorker) convergeRecords(ctx context.Context, pass convergencePass) (result scanResult) {
 	startTime := time.Now()
 	pool := newTransferPool(&w.transfers, func() float64 { return w.getRepairBandwidth() / float64(w.budget.countBusyShards()) })
+	pool.window = cmp.Or(pass.window, pool.window)
 	var refusedCount, singleCount, singleBytes atomic.Int64
 	isLoneSite := w.objects.Member.GetMap().HasLoneSite()
 	countIfSingle := func(t topology, record *metadatapb.BlobRecord) {

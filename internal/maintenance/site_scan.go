@@ -27,8 +27,18 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// siteCheckInterval separates the attempts of a check that waits, and the saves of the scans.
-const siteCheckInterval = time.Second
+const (
+	// siteCheckInterval separates the attempts of a check that waits, and the saves of the scans.
+	siteCheckInterval = time.Second
+	// While more than longCatchUpCount copies are missing, a scan that waits adds catchUpScanDelay. Each attempt reads
+	// a page, with the credit that the transfers need.
+	longCatchUpCount = 10_000
+	catchUpScanDelay = 4 * time.Second
+	// All shards together have catchUpTransfersPerNode small transfers in flight for each storage node, so that their
+	// changes wait for credit without a gap. One shard has from defaultWindow to maxCatchUpWindow.
+	catchUpTransfersPerNode = 48
+	maxCatchUpWindow        = 2048
+)
 
 var (
 	storeSiteScanMethod = rpc.NewMethod[maintenancepb.SiteScan, rpc.Empty]("maintenance.StoreSiteScan", rpc.Data)
@@ -179,6 +189,9 @@ func (w *shardWorker) scanJoiningSite(ctx context.Context) error {
 		}
 		if blocker != "" || err != nil {
 			wait.Pause(ctx, min(time.Since(startTime), object.RequestTimeout)) // Repeated steps take at most half of the time.
+			if pass := w.catchUp.Load(); pass != nil && pass.missingCount.Load() > longCatchUpCount {
+				wait.Pause(ctx, catchUpScanDelay)
+			}
 			return err
 		}
 	}
@@ -211,12 +224,14 @@ func (w *shardWorker) catchUpSite(ctx context.Context, cursor []byte) scanResult
 	})
 	var hasAddedCopy atomic.Bool
 	var readErr error
+	window := int64(w.countStorageNodes()) * catchUpTransfersPerNode / int64(w.objects.Metadata.GetShardCount())
 	result := w.convergeRecords(ctx, convergencePass{
 		readRecords: func(ctx context.Context, visit pageVisitor) error {
 			readErr = w.auditRecords(ctx, cursor, visit)
 			return readErr
 		},
 		keepsSurplus: true,
+		window:       min(max(window, defaultWindow), maxCatchUpWindow),
 		recordMove: func(first step) {
 			if hasAddedCopy.Store(true); first.addSite == site {
 				pass.missingCount.Add(-1)

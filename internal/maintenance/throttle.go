@@ -22,9 +22,9 @@ const (
 	maxBurst = 50 * time.Millisecond
 	// rateCheckInterval bounds the time until a changed rate applies.
 	rateCheckInterval = time.Second
-	// A pool runs 256 small transfers at once, or 4 large ones.
+	// A pool runs defaultWindow small transfers at once, or 4 large ones.
 	poolWeight        = 64 << 20
-	minTransferWeight = poolWeight / 256
+	defaultWindow     = 256
 	maxTransferWeight = poolWeight / 4
 	// backoffFactor multiplies the interval of a backoff.
 	backoffFactor = 8
@@ -118,8 +118,10 @@ func (p *pacer) isIdle() bool {
 
 // transferPool runs transfers concurrently, within a rate and a bound on the bytes in flight. One goroutine owns it.
 type transferPool struct {
-	pacer     *pacer
-	getRate   func() float64
+	pacer   *pacer
+	getRate func() float64
+	// window is the number of small transfers at once.
+	window    int64
 	weights   *semaphore.Weighted
 	transfers sync.WaitGroup
 
@@ -128,7 +130,7 @@ type transferPool struct {
 }
 
 func newTransferPool(shared *pacer, getRate func() float64) *transferPool {
-	return &transferPool{pacer: shared, getRate: getRate, weights: semaphore.NewWeighted(poolWeight)}
+	return &transferPool{pacer: shared, getRate: getRate, window: defaultWindow, weights: semaphore.NewWeighted(poolWeight)}
 }
 
 // hasMovedNoBytes reports whether a transfer has failed for want of a source or a target.
@@ -139,7 +141,7 @@ func hasMovedNoBytes(err error) bool {
 
 // startTransfer waits for capacity and runs transfer in the background. It fails only if ctx ends.
 func (p *transferPool) startTransfer(ctx context.Context, size int64, transfer func(context.Context) error) error {
-	weight, cost := min(max(size, minTransferWeight), maxTransferWeight), max(size, minCopyCost)
+	weight, cost := min(max(size, poolWeight/p.window), maxTransferWeight), max(size, minCopyCost)
 	if err := p.pacer.waitAtVariableRate(ctx, cost, p.getRate); err != nil {
 		return err
 	}
