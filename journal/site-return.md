@@ -62,9 +62,26 @@ The writes' p50 is 23 to 35 ms before the transfers. It rises so far because sev
 In a profile, a change cost a host about 67 µs, including its part of the leaders' calls, hence `copyChangeCost`. A target took about 0.15 ms for a copy and its verification, and a source 0.05 ms.
 Extrapolated to 16 shards on eight hosts of four cores, 30,000 copies a second take one core of each.
 
+### On 500 machines
+
+One run, without writes, with 3.0 million copies kept and 523,502 missing among 7.8 million records:
+
+| Phase | Seconds after `site add` |
+| --- | --- |
+| The site's replicas receive their snapshots | 0 to 22 |
+| All 238 nodes read their 19.4 GiB | 22 to 25 |
+| The shards check the 7.2 million records before the missing ones | 22 to 39 |
+| Transfers, at 12,100 a second | 32 to 84; half of the shards ended by 77, the last at 84 |
+| `active` | 86 |
+
+I had expected 50,000 a second, from 256 transfers in flight for each shard and 80 ms for each. But each shard stayed at 750 to 1,000 a second even after most others had finished, with the metadata hosts 25 to 35% busy.
+So a copy took about 300 ms. The likely cause, which was not measured, is that a batch overdraws its gate and the next one waits, while the gate saves almost no credit during the transfers.
+The window is now 48 transfers for each storage node, which is 1,428 for each shard there. With one shard, 20 storage nodes and a round trip of 100 ms, that alone raises 703, 671 and 703 copies a second to 2,197, 2,292 and 1,793.
+The waiting scan also read its page every second, for a third as much credit as the transfers, and now does so every five.
+
 ## What stands in the way
 
-- A shard has 256 transfers in flight, and each takes three round trips between the sites at worst, and its wait for a batch. By that count, 16 shards move about 50,000 copies a second.
+- Credit fills the busiest metadata host to half of its cores. At 67 µs for a change, that is about 60,000 a second on the Large layout, and less beside writes. The minimum share allows about 10,000.
 - The default bandwidth allows 256 small copies a second for each storage node, so 30,000 need 118 nodes or a higher setting.
 - The scan that follows the transfers reads 50,000 records a second in each shard: six minutes for 300 million. The nodes' reads of 1 PB take hours, whatever else is done.
 - A node of the site that is down stops each shard's scan at its first copy, until it returns or its copies have been made again.
