@@ -1296,6 +1296,18 @@ components:
         free_bytes: {type: integer}
         pending_repair_count: {type: integer}
         garbage_count: {type: integer}
+        join: {$ref: "#/components/schemas/SiteJoinStatus"}
+    SiteJoinStatus:
+      type: object
+      description: Present while a joining site receives and verifies its copies.
+      properties:
+        checked_record_count: {type: integer, description: Records that have been found with their copies in the site.}
+        checked_shard_count: {type: integer, description: Shards in which all records have.}
+        verified_bytes: {type: integer}
+        total_bytes: {type: integer, description: What the site's answering nodes held when the return began.}
+        verified_node_count: {type: integer, description: Storage nodes that have read all their copies and have none to repair.}
+        unverified_nodes: {type: array, items: {type: string}}
+        blockers: {type: array, items: {type: string}, description: What the shards wait for.}
     GroupStatus:
       type: object
       properties:
