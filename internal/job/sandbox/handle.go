@@ -48,7 +48,6 @@ type runnerHandle struct {
 	// mountNamespace makes the node, and not a runner of the lowest weight, take the machine's mount lock to destroy it.
 	// It is nil before Linux 6.11.
 	mountNamespace *os.File
-	mounts         mountRemover
 	// cgroup is nil without cgroups.
 	cgroup       *cgroup
 	oomKillCount int64
@@ -87,15 +86,11 @@ func (m *Manager) prepareRunner(directory string, root Root, hasTerminal bool) (
 		}
 	}
 	if err == nil {
-		descriptors, err = h.sendSetup(m.newRootRequest(root, hasTerminal), descriptors...)
-	}
-	if err == nil && len(descriptors) == 0 {
-		err = errors.New("the runner's directory of retired mounts was not received: too many open files")
+		err = h.sendSetup(m.newRootRequest(root, hasTerminal), descriptors...)
 	}
 	if err != nil {
 		return nil, h.abandon(err)
 	}
-	h.mounts.directory = os.NewFile(uintptr(descriptors[0]), "retired mounts")
 	return h, nil
 }
 
@@ -125,7 +120,7 @@ func (s *Sandbox) setUpRunner() error {
 		}
 	}
 	coreDescription, maxCoreID := readHostCores()
-	listeners, err := s.runner.sendSetup(&sandboxpb.Setup{
+	err := s.runner.sendSetup(&sandboxpb.Setup{
 		JobId:               s.spec.JobID,
 		CpuLimit:            limits.CPU,
 		MemoryLimitBytes:    limits.MemoryBytes,
@@ -144,20 +139,21 @@ func (s *Sandbox) setUpRunner() error {
 		AllowsDamagedInputs: s.spec.AllowsDamagedInputs,
 		KeepsPriority:       s.spec.keepsPriority,
 	})
-	if len(listeners) > 0 {
-		s.runner.affinityListener = newPolledFile(listeners[0])
-		go serveAffinityCalls(s.runner.affinityListener, getCoreCount(limits.CPU))
+	if listener := s.runner.affinityListener; listener != nil {
+		go serveAffinityCalls(listener, getCoreCount(limits.CPU))
 	}
 	return err
 }
 
-// sendSetup returns the descriptors of the reply.
-func (h *runnerHandle) sendSetup(setup message, descriptors ...int) ([]int, error) {
+func (h *runnerHandle) sendSetup(setup message, descriptors ...int) error {
 	if err := h.requests.send(setup, descriptors...); err != nil {
-		return nil, fmt.Errorf("%w: %w", errRunnerLost, err)
+		return fmt.Errorf("%w: %w", errRunnerLost, err)
 	}
 	_, descriptors, err := h.receiveReply()
-	return descriptors, err
+	if len(descriptors) > 0 {
+		h.affinityListener = newPolledFile(descriptors[0])
+	}
+	return err
 }
 
 func toAbsolutePaths(paths []string) (absolutePaths [][]byte) {
@@ -362,7 +358,7 @@ func (h *runnerHandle) receiveResult(stdout io.Writer) (*sandboxpb.Failure, erro
 		runnerCPUCounter.Add(runnerTime)
 		programCPUCounter.Add(programTime)
 		h.lastReply, h.lastCPUMicroseconds = reply, runnerTime+programTime
-		return reply.Failure, h.mounts.startRemoval(reply.RetiredMountCount)
+		return reply.Failure, nil
 	}
 }
 
@@ -439,7 +435,6 @@ func (h *runnerHandle) stop() (diagnostics string) {
 	}
 	// Close accepts a nil file.
 	_ = errors.Join(h.process.Close(), h.replyFile.Close(), h.diagnostics.Close(), h.affinityListener.Close())
-	h.mounts.close()
 	_ = h.mountNamespace.Close()
 	if h.cgroup != nil {
 		h.cgroup.remove()

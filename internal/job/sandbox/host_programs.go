@@ -167,7 +167,6 @@ func (r *Runner) sendResult(reply *sandboxpb.Reply) error {
 	}
 	reply.RunnerCpuNanoseconds, reply.ProgramCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_SELF)), int64(r.programCPUTime)
 	reply.HostPrograms, r.hostPrograms.unreported = r.hostPrograms.unreported, nil
-	reply.RetiredMountCount = r.inputs.retiredMountCount
 	return r.replies.send(reply)
 }
 

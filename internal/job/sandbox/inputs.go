@@ -19,8 +19,6 @@ type inputStore struct {
 	prefix string
 	// isMounted is set while files on disk cover inputPath.
 	isMounted bool
-	// retiredMountCount counts the calls of retireMount.
-	retiredMountCount uint64
 	// isPresented is set from present to withdraw. A task that needs no process and opens no file never sets it.
 	isPresented bool
 	// The last task's input stays open and linked, since rewriting its inode and pages costs less than creating them. reusedName is "" without one.
@@ -113,7 +111,7 @@ func (s *inputStore) withdraw(request *sandboxpb.Request) error {
 	}
 	s.isPresented = false
 	if s.isMounted {
-		err := s.retireMount(inputPath + "/" + s.prefix)
+		err := runPrivileged(func() error { return unix.Unmount(inputPath+"/"+s.prefix, unix.MNT_DETACH) })
 		if err != nil || s.prefix == "" {
 			return err
 		}

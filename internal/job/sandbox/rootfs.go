@@ -237,7 +237,6 @@ func (b *rootBuilder) addTaskDirectories() {
 	b.addMount("tmpfs", writableInput, "mode=755")
 	b.addBind(inputDirectory, linkedInputPath, readOnlyAttributes)
 	b.addBind(b.prefix+writableInput, inputPath, readOnlyAttributes)
-	b.addRetiredMounts()
 }
 
 // hidePath covers a host path that a system or tool directory has exposed.

@@ -119,12 +119,7 @@ func (r *Runner) setUpRoot() (*sandboxpb.Root, error) {
 	if err := errors.Join(r.inputs.open(), r.events.open(), joinCgroups(descriptors)); err != nil {
 		return nil, err
 	}
-	retiredMounts, err := openDirectory(unix.AT_FDCWD, writableRetiredMounts)
-	if err != nil {
-		return nil, err
-	}
-	defer closeAll(retiredMounts)
-	return root, r.replies.send(&sandboxpb.Reply{}, retiredMounts)
+	return root, r.replies.send(&sandboxpb.Reply{})
 }
 
 func (r *Runner) setUpJob(root *sandboxpb.Root) error {
@@ -180,6 +175,8 @@ func (r *Runner) serveRequest() error {
 	if err != nil {
 		return err
 	}
+	// An unmount can wait long on a busy machine, and the node sends the next task to the runner that has replied last.
+	// See journal/input-mounts.md.
 	if err := r.inputs.withdraw(request); err != nil {
 		return err
 	}

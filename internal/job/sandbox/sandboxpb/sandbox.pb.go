@@ -25,7 +25,6 @@ const (
 
 // Root is a runner's first request, and does not depend on the job. With cgroups it carries
 // descriptors: the file that counts OOM kills, then one file to join for each hierarchy.
-// Its reply carries the directory of the retired mounts.
 type Root struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ToolDirectories [][]byte               `protobuf:"bytes,1,rep,name=tool_directories,json=toolDirectories,proto3" json:"tool_directories,omitempty"`
@@ -705,11 +704,9 @@ type Reply struct {
 	StderrHead []byte `protobuf:"bytes,500,opt,name=stderr_head,json=stderrHead,proto3" json:"stderr_head,omitempty"`
 	StderrTail []byte `protobuf:"bytes,501,opt,name=stderr_tail,json=stderrTail,proto3" json:"stderr_tail,omitempty"`
 	// host_programs are new since the last reply.
-	HostPrograms []*HostProgram `protobuf:"bytes,58,rep,name=host_programs,json=hostPrograms,proto3" json:"host_programs,omitempty"`
-	// retired_mount_count is a total since the runner's start. The node removes those mounts.
-	RetiredMountCount uint64 `protobuf:"varint,59,opt,name=retired_mount_count,json=retiredMountCount,proto3" json:"retired_mount_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	HostPrograms  []*HostProgram `protobuf:"bytes,58,rep,name=host_programs,json=hostPrograms,proto3" json:"host_programs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Reply) Reset() {
@@ -908,13 +905,6 @@ func (x *Reply) GetHostPrograms() []*HostProgram {
 		return x.HostPrograms
 	}
 	return nil
-}
-
-func (x *Reply) GetRetiredMountCount() uint64 {
-	if x != nil {
-		return x.RetiredMountCount
-	}
-	return 0
 }
 
 type HostProgram struct {
@@ -1180,7 +1170,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12(\n" +
-	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xae\b\n" +
+	"\x10modified_unix_ms\x18n \x01(\x03R\x0emodifiedUnixMs\"\xfe\a\n" +
 	"\x05Reply\x12\x16\n" +
 	"\x06stdout\x18\x01 \x01(\fR\x06stdout\x121\n" +
 	"\afailure\x18\x02 \x01(\v2\x17.mobula.sandbox.FailureR\afailure\x12\x14\n" +
@@ -1211,8 +1201,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"stderrHead\x12 \n" +
 	"\vstderr_tail\x18\xf5\x03 \x01(\fR\n" +
 	"stderrTail\x12@\n" +
-	"\rhost_programs\x18: \x03(\v2\x1b.mobula.sandbox.HostProgramR\fhostPrograms\x12.\n" +
-	"\x13retired_mount_count\x18; \x01(\x04R\x11retiredMountCount\"9\n" +
+	"\rhost_programs\x18: \x03(\v2\x1b.mobula.sandbox.HostProgramR\fhostPrograms\"9\n" +
 	"\vHostProgram\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\"\x8e\x01\n" +

@@ -741,13 +741,6 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
-	if m.RetiredMountCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetiredMountCount))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xd8
-	}
 	if len(m.HostPrograms) > 0 {
 		for iNdEx := len(m.HostPrograms) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.HostPrograms[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1506,9 +1499,6 @@ func (m *Reply) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.RetiredMountCount != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetiredMountCount))
 	}
 	l = len(m.StderrHead)
 	if l > 0 {
@@ -3834,25 +3824,6 @@ func (m *Reply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 59:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredMountCount", wireType)
-			}
-			m.RetiredMountCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetiredMountCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StderrHead", wireType)
@@ -6819,25 +6790,6 @@ func (m *Reply) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 59:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetiredMountCount", wireType)
-			}
-			m.RetiredMountCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetiredMountCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 500:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StderrHead", wireType)
