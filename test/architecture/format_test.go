@@ -24,5 +24,6 @@ func TestOnlyTheNegotiationOfVersionsUsesTheNewestFormat(t *testing.T) {
 	require.ElementsMatch(t, []string{
 		"internal/cluster/clustertest/cluster.go", "internal/cluster/initial_rows.go", "internal/cluster/member.go", "internal/metadata/server.go",
 		"internal/metadata/shard/ratchet.go", "internal/node/upgrade.go", "internal/rpc/stream.go",
+		"internal/maintenance/recovery/restore.go", // It only bounds the version that storage nodes report as active.
 	}, users, "write format.GetActive()")
 }
