@@ -32,6 +32,7 @@ The same command for 4 s, on another such guest whose host withheld 5 to 13% of 
 | Profile-guided optimization, with a profile of writes alone | 503, 481, 468 | 214; 174; 80 | 132, 121, 120 |
 
 On the quiet host, metadata and storage gained only 3 to 9% in all. Whether the last two steps gain less there, or unrelated changes cost the rest, was not separated.
+On four saturated cores, where the processors stay as they are, two clusters of one gateway each ran at the same time: a PUT took 547, 488 and 517 µs before these changes, and 514, 452 and 488 after.
 
 ### Processors
 
@@ -44,7 +45,7 @@ A request makes a goroutine runnable about five times, three of them for the rea
 | A connection that ends that read at once | Not built. It needs a wrapper above TLS, and then `net/http` no longer runs the handshake. A disconnection would cancel nothing |
 | **Double the processors after 50 ms above 85%, and reduce them after 1 s** | Chosen, for nodes that are only gateways |
 
-A sudden load on 32 cores has all of them after 150 ms. Tasks and scans cannot wait that long, so other roles keep theirs. **A gateway of four cores gains nothing.**
+A sudden load on 32 cores has all of them after 150 ms. Tasks and scans cannot wait that long, so other roles keep theirs. **A gateway of four cores gains nothing.** The effect on the rate of one large transfer was not measured.
 
 ### Huge pages
 
