@@ -17,7 +17,7 @@ With 238 nodes a call carried about 17 copies, and the page waited for the slowe
 The controller only collects these, in this order, and keeps nothing. The third is not saved, which is why the other two can be: a node that returns with an old or empty disk
 may have a position that says "done", but it is not complete before it has compared its disk with the shards. The controller asks the nodes themselves, because a heartbeat can be that of the previous run.
 
-A saved position must not pass damage that the node then forgets. The repair queue and a small copy's corruption flag are in memory, so the checkpoint lists the damaged copies, and a start reads them again.
+A saved position must not pass damage that the node then forgets. The repair queue is in memory, and a small copy's corruption flag is saved only later, so the checkpoint lists the damaged copies, and a start reads them again.
 It lies in `blobs/`, to share the fate of the bytes. Both checkpoints have a CRC, because a flipped bit could otherwise say "done".
 
 ## Options

@@ -105,10 +105,10 @@ func TestSiteVerificationSurvivesRestartsAndIsRepeatedAtTheNextReturn(t *testing
 	require.Never(t, f.isWestActive, 3*time.Second, pollInterval)
 }
 
+// The shard's scan stops at an earlier object, which gets no copy in west, so only the checkpoint tells the node of the damage.
 func TestDamageThatTheVerificationHasFoundOutlastsARestart(t *testing.T) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	f.runWithoutHedges(func() { f.putObject("key", generateBytes(1, 60_000)) })
-	f.putOnBlocker()
 	for path := range f.listBlobFiles(westHolder) {
 		if content, err := os.ReadFile(path); err == nil && strings.Contains(string(content), string(f.expected["key"][:100])) {
 			for offset := int64(10_000); offset < 50_000; offset += 1000 {
@@ -116,19 +116,19 @@ func TestDamageThatTheVerificationHasFoundOutlastsARestart(t *testing.T) {
 			}
 		}
 	}
-	f.StopNode(westBlocker)
-	f.returnWest()
-	waitForRepairCount := func() {
+	f.applyChange((*topology.Administrator).RemoveSite, "west", api.ChangeRequest{Temporary: true})
+	f.putObject("earlier", []byte("data"))
+	f.applyChange((*topology.Administrator).AddSite, "west", api.ChangeRequest{})
+	waitForUnrepairedCopy := func() {
 		f.waitForJoin(func(c *assert.CollectT, site api.SiteStatus) {
 			assert.GreaterOrEqual(c, site.Join.VerifiedBytes, int64(60_000))
 			assert.EqualValues(c, 1, site.PendingRepairCount)
+			assert.Equal(c, []string{westHolder}, site.Join.UnverifiedNodes)
 		})
 	}
-	waitForRepairCount()
+	waitForUnrepairedCopy()
 	f.restartNode(westHolder)
-	f.StartNode(westBlocker)
-	waitForRepairCount()
-	require.Never(t, f.isWestActive, 3*time.Second, pollInterval)
+	waitForUnrepairedCopy()
 }
 
 // The node loses a copy after the shard's scan and its own verification have passed it, and keeps its checkpoint.
