@@ -69,3 +69,37 @@ The locale is not the cause of awk's time, and neither is the tracing: tasks hav
   That is untested. The test would be a build that mounts no input; the fix, a mount that outlasts the task.
 - **`python`** had 77 times the rate of `xargs` and 0.33 of the loops' in this short job, and was not run with 200,000 inputs. The runner's 290 µs a task are spread out: the input's file 20%, its decoding for the check 16%, the exchange with the worker 16%,
   the output's file and directory and the input's link about 20%, and the limits 10%. Each is a promise of [workers](workers.md), and none is over 5% of the job.
+
+## Later findings
+
+**awk's idle cores** were the unmount, but not the lock of all mounts: see [input-mounts.md](input-mounts.md).
+
+**`bash`.** The scratch probe after each task was 6% of the machine ([node-health.md](node-health.md)). On a quiet 32-vCPU guest beside the writes, 9,600 inputs in four rounds on one cluster took 3.26, 3.51, 3.99 and 3.93 s with it, and 3.13, 3.34, 3.15 and 3.36 s without.
+With the probe, later rounds were slower. The writes' p99 was 34 to 38 ms in both. `xargs` took 7.03 s, so the share is 0.45 to 0.48, where it was 0.46 to 0.57, and the target of 0.3 is missed.
+No core is idle. Before the change bash's forks and exits in the kernel had 26% of the machine, the nodes and the load generator 30%, and the runner 24%, in which no other item exceeds a quarter. [real-bash.md](real-bash.md) has the one idea that is left.
+
+**The first scan after an upload** reads the disk, since an upload bypasses the page cache. Inputs that were evicted on purpose, in one or two jobs each on two guests:
+
+| Reads of a node | Job, s | Wait for the input; run, ms a task | Write p99, ms |
+| --- | --- | --- | --- |
+| Cached | 0.58, 0.62 | 1; 74 | 52, 66 |
+| **Two readers, steps of 128 KiB** | 1.10, 1.10 | 160; 25 | 46, 53 |
+| Steps of 512 KiB | 0.97 | 123; 30 | 104 |
+| Six readers | 0.95 | 101; 52 | 88 |
+| Readahead | 0.72 | 65; 41 | 242 |
+
+Verification is 2 ms of a task in all of them. The disk is the limit: four times the rate of `xargs` would need about 4.5 GB/s, and with full queues it gives about 3.5, at five times the writes' p99. So the steps stay.
+On a new guest the very first job took 3.5 and 4.0 s, with four times the kernel time and the cores half idle. The suspects are memory that the guest has never touched, and the [slow disk](writes-beside-jobs.md#the-slow-disk) after the upload; they were not told apart.
+Keeping uploads in the page cache was not built. Each copy would pay for it, and it helps only while the data is new and fits in memory.
+
+**Other programs,** 48 inputs of 5 to 6 MB through the CLI on eight cores of a loaded machine, without writes. Cells are three jobs in order, in ms, and differences of a tenth are noise. The build had the node's unmount.
+
+| | Version 4 | Now | `xargs -P8` |
+| --- | --- | --- | --- |
+| `samtools view -c` | 847, 694, 537 | 950, 751, 540 | 375 |
+| `bcftools view -i \| wc -l` | 2,826, 3,030, 2,399 | 3,220, 3,168, 2,761 | 2,192 |
+| `zcat \| cut \| sort \| uniq -c` | 784, 795, 746 | 886, 880, 782 | 2,051 |
+| Python's `gzip` | 1,896, 1,737, 1,750 | 2,102, 1,952, 1,873 | 1,371 |
+
+The new build is up to 15% slower in this single pair, which was not repeated on a quiet machine. The first read of a copy by such a program pays for its check: 24 to 30 ms of CPU time, of which 7 start the child process.
+The 4 ms that [the linker's stops](bugs/n804-unobserved-reads.md) add to a start of samtools fall only on that read too. They stay, since a filter cannot tell the linker's mappings from those of an input.

@@ -12,7 +12,7 @@
 - A node enlarges the pipes of only as many running tasks as fit in its share of a quarter of the limit: 25 on a machine with the default. The others keep 64 KiB.
 - Once a task has used no CPU time for a second, the watchdog enlarges its pipes of 8 KiB to 64. The kernel refuses that while the limit is exceeded, so the deadlock becomes a wait for other tasks.
 
-The reproduction passes with the kernel's limit unchanged.
+The cost of the smaller pipes on a machine with the default limit was not measured. The reproduction passes with the kernel's limit unchanged.
 
 **Not fixed.** A job can still use up the limit with its own pipes, and delay such a script for as long as it runs. That needs a user ID for each sandbox, which a node without root does not have.
 Starting no task while the limit is exceeded would cap a machine at about 150 tasks.
