@@ -17,7 +17,7 @@ A file carries what a later job needs to check it. A map's file always had its i
 | Rejected | Why |
 | --- | --- |
 | Modification times | Data is often copied beside its index later |
-| Whatever lies beside the index at its publication | That may have been replaced during the job, or be about to be |
+| Whatever lies beside the index at its publication | That may have been replaced during the job, or be about to be. The first version still read an earlier stage's file this way ([N1025](bugs/n1025-data-replaced-during-its-reducer.md)) |
 | The version in place of the checksum | A repeated upload of equal bytes would fail the reader |
 | The node reports what its task has read | Exact, but rows, reducers of files and reducers of stdin would each need their own code |
 | All inputs of a group | Unbounded. With one, an unselected group that has lost only a later input stands, as one does whose input was overwritten |
@@ -29,5 +29,5 @@ One pair of cases cannot be separated. Other maps before the same reducer, witho
 
 ## Cost
 
-A job with `--group-by-key` and `--publish` scans its map results once more, before its first group's file. An index without its data costs a lookup in the snapshot for each batch, and in a reducer one read for each of up to two keys.
+A job with `--group-by-key` and `--publish` scans its map results once more, before its first group's file. An index without its data costs a lookup in the snapshot for each batch, and in a reducer one scan of the earlier stages' results for the whole stage, of which the scheduler keeps 16 bytes a file.
 Other files cost a look at their suffix. None of this was timed.

@@ -60,10 +60,13 @@ type Publisher struct {
 	// staleWriterIDs has the jobs of the files that DescribeStaleFiles must report, by name.
 	staleWriterIDs map[string]string
 
+	sourceMutex wait.Mutex
 	// inputByGroup is the result of listGroupInputs for groupInputStage.
-	groupInputMutex wait.Mutex
 	groupInputStage uint32
 	inputByGroup    map[string]string
+	// checksumByKeyHash is the result of listEarlierStageChecksums for checksumStage.
+	checksumStage     uint32
+	checksumByKeyHash map[uint64]uint64
 
 	// ResolveEarlierFiles sets these two for DescribeStaleFiles. interruption wraps errInterrupted.
 	current      *currentFiles

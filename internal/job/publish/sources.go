@@ -49,8 +49,8 @@ func (p *Publisher) listGroupInputs(ctx context.Context, stage uint32) (map[stri
 	if p.plan.Table != nil || !jobplan.HasGroups(p.plan, stage) {
 		return nil, nil
 	}
-	p.groupInputMutex.Lock()
-	defer p.groupInputMutex.Unlock()
+	p.sourceMutex.Lock()
+	defer p.sourceMutex.Unlock()
 	if p.groupInputStage == stage {
 		return p.inputByGroup, nil
 	}
@@ -86,18 +86,26 @@ func (p *Publisher) findIndexedData(ctx context.Context, files []*targetFile) er
 			indexes, data = append(indexes, file), append(data, &targetFile{FileLocation: FileLocation{file.Bucket, key}})
 		}
 	}
-	objects, err := p.findPinnedFiles(ctx, data)
-	if stage := files[0].publication.stage; err == nil && stage > 0 {
-		err = p.addEarlierStageFiles(ctx, stage, data, objects)
+	if len(indexes) == 0 {
+		return nil
 	}
+	objects, err := p.findPinnedFiles(ctx, data)
+	if err != nil {
+		return err
+	}
+	checksumByKeyHash, err := p.listEarlierStageChecksums(ctx, files[0].publication.stage)
 	// The first of an index's keys takes precedence.
 	for position, index := range slices.Backward(indexes) {
-		if stored := objects[data[position]]; stored != nil {
+		keyHash := jobplan.ComputeKeyHash(index.Bucket.Id, data[position].Key)
+		dataChecksum, hasData := checksumByKeyHash[keyHash]
+		if pinned := objects[data[position]]; !hasData && pinned != nil {
+			dataChecksum, hasData = pinned.Blob.GetChecksum(), true
+		}
+		if hasData {
 			if index.sources == nil {
 				index.sources = new(fileSources)
 			}
-			keyHash := jobplan.ComputeKeyHash(index.Bucket.Id, data[position].Key)
-			index.sources.indexedData = &metadatapb.IndexedData{KeyHash: keyHash, Checksum: stored.Blob.GetChecksum()}
+			index.sources.indexedData = &metadatapb.IndexedData{KeyHash: keyHash, Checksum: dataChecksum}
 		}
 	}
 	return err
@@ -111,9 +119,6 @@ func (p *Publication) hasKey(key string) bool {
 
 // findPinnedFiles returns the objects that the job's snapshot has for files, which lie under the --publish prefix.
 func (p *Publisher) findPinnedFiles(ctx context.Context, files []*targetFile) (map[*targetFile]*metadatapb.Object, error) {
-	if len(files) == 0 {
-		return nil, nil
-	}
 	objects, bucket := map[*targetFile]*metadatapb.Object{}, p.plan.PublishBucket
 	isPublishBucket := func(other *clusterpb.Bucket) bool { return other.Id == bucket.Id }
 	if p.plan.SnapshotId == "" || !slices.ContainsFunc(p.plan.Buckets, isPublishBucket) {
@@ -137,18 +142,26 @@ func (p *Publisher) findPinnedFiles(ctx context.Context, files []*targetFile) (m
 	})
 }
 
-// addEarlierStageFiles adds to objects those of files that this job has published, or reused in place, before stage.
-func (p *Publisher) addEarlierStageFiles(ctx context.Context, stage uint32, files []*targetFile, objects map[*targetFile]*metadatapb.Object) error {
-	return p.visitFiles(ctx, files, func(file *targetFile) error {
-		stored, err := findObject(ctx, p.objects, file.FileLocation)
-		origin := stored.GetAttributes().GetProvenance()
-		isEarlier := p.isOwnObject(stored) && origin.Phase < p.plan.Stages[stage].FirstPhase
-		isReused := origin != nil && p.current != nil && p.current.hasName[strings.TrimPrefix(file.Key, p.plan.PublishPrefix)]
-		if isEarlier || isReused {
-			p.mutex.Lock()
-			defer p.mutex.Unlock()
-			objects[file] = stored
+// listEarlierStageChecksums returns the checksums of the files in this job's results before stage, by
+// jobplan.ComputeKeyHash. The objects at those keys prove nothing, because any client may have replaced them.
+func (p *Publisher) listEarlierStageChecksums(ctx context.Context, stage uint32) (map[uint64]uint64, error) {
+	p.sourceMutex.Lock()
+	defer p.sourceMutex.Unlock()
+	if p.checksumStage == stage {
+		return p.checksumByKeyHash, nil
+	}
+	checksumByKeyHash := map[uint64]uint64{}
+	for earlierStage := range stage {
+		err := p.visitResults(ctx, p.plan, earlierStage, func(publications []*Publication, _ bool) error {
+			for _, file := range listFiles(publications) {
+				checksumByKeyHash[jobplan.ComputeKeyHash(file.Bucket.Id, file.Key)] = file.Checksum
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		return err
-	})
+	}
+	p.checksumStage, p.checksumByKeyHash = stage, checksumByKeyHash
+	return checksumByKeyHash, nil
 }

@@ -230,6 +230,36 @@ func TestIndexThatWasMadeWithoutItsDataIsChecked(t *testing.T) {
 	})
 }
 
+func TestIndexIsCheckedAgainstDataThatWasReplacedDuringItsReducer(t *testing.T) {
+	t.Parallel()
+	for _, isReused := range []bool{false, true} {
+		t.Run(fmt.Sprint("reused ", isReused), func(t *testing.T) {
+			t.Parallel()
+			f := newGatedFixture(t)
+			f.putObjects(map[string]string{"in/a": "old", "other/a": "new"})
+			writeData := mapPhase(`cat >"$MOBULA_OUTPUT_DIR/a.bam"`)
+			spec, replacement := f.newPublishingSpec(writeData, reducePhase("true", 1)), f.newPublishingSpec(writeData)
+			replacement.Inputs, replacement.Overwrite = []string{f.getURL("other/a")}, true
+			if isReused {
+				spec = f.runFirstJob(spec)
+			}
+			spec.Phases[1] = reduceFilesPhase(`echo started >&2; until [ -e ` + f.gatePath + ` ]; do sleep 0.05; done; : >"$MOBULA_OUTPUT_DIR/a.bam.bai"`)
+			id := f.submitJob(spec)
+			f.waitForLog(id, "started")
+			f.runToEnd(replacement, api.JobSucceeded)
+			f.openGate()
+			f.waitForEnd(id, api.JobSucceeded)
+
+			reader := f.newSpec(mapPhase("true"))
+			reader.Inputs, reader.Sidecars = []string{f.getURL("published/a.bam")}, []string{".bai"}
+			_, results := f.runToEnd(reader, api.JobFailed)
+			require.Equal(t, []api.TaskErrorCode{api.InputUnavailable}, listResultCodes(results))
+			f.putObjects(map[string]string{"published/a.bam": "old"})
+			f.runToEnd(reader, api.JobSucceeded)
+		})
+	}
+}
+
 func TestReuseNamesTheFilesOfAMovedReducer(t *testing.T) {
 	t.Parallel()
 	running := startCluster(t, 1)
