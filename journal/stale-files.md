@@ -12,7 +12,7 @@ A file carries what a later job needs to check it. A map's file always had its i
 | File | Source | Check |
 | --- | --- | --- |
 | An index without its data among its task's files | The key and checksum of the data that the job had beside it: an earlier stage's file, or else the snapshot's object | A task with that sidecar fails on other bytes |
-| A group's file, without a table | The group's first input | A job that lacks the group fails if that input is gone |
+| A file of a group of `--group-by-key` | The group's first input | A job that lacks the group fails if that input is gone |
 
 | Rejected | Why |
 | --- | --- |

@@ -44,9 +44,9 @@ func (p *Publisher) findSources(ctx context.Context, files []*targetFile) error 
 	return ignoreDeletedBucket(p.findIndexedData(ctx, files))
 }
 
-// listGroupInputs returns the URL of the first input of each group of the stage. A table's groups need none.
+// listGroupInputs returns the URL of the first input of each group of the stage. A group of a variable has none.
 func (p *Publisher) listGroupInputs(ctx context.Context, stage uint32) (map[string]string, error) {
-	if p.plan.Table != nil || !jobplan.HasGroups(p.plan, stage) {
+	if p.plan.Stages[stage].GroupKeyPattern == "" {
 		return nil, nil
 	}
 	p.sourceMutex.Lock()
@@ -61,8 +61,8 @@ func (p *Publisher) listGroupInputs(ctx context.Context, stage uint32) (map[stri
 	inputByGroup := map[string]string{}
 	err = p.visitResults(ctx, p.plan, 0, func(publications []*Publication, _ bool) error {
 		for _, publication := range publications {
-			if group, hasGroup := grouping.FindGroup(publication.rowKey, nil); hasGroup && inputByGroup[group] == "" {
-				inputByGroup[group] = publication.getTaskName()
+			if group, hasGroup := grouping.FindGroup(publication.rowKey, publication.row); hasGroup && inputByGroup[group] == "" {
+				inputByGroup[group] = jobplan.FormatInput(publication.getTaskName(), false)
 			}
 		}
 		return nil

@@ -71,16 +71,17 @@ func (p *Publisher) isStale(ctx context.Context, current *currentFiles, file *ea
 	case origin.GroupInputUrl != "":
 		return p.isInputDeleted(ctx, origin.GroupInputUrl)
 	}
-	// Nothing shows that a removed job of format version 4, or one with a table, has lost no input.
+	// Nothing shows that a removed job of format version 4, or one with groups of a variable, has lost no input.
 	return len(run.plan.Stages) == 0 && (run.hasKnownPrefix() || run.hasSameCommands), nil
 }
 
-// isInputDeleted takes a result of jobplan.DescribeInput. It is false for a row.
+// isInputDeleted takes a result of jobplan.DescribeInput. It is false for a row of --tasks, which has no input.
 func (p *Publisher) isInputDeleted(ctx context.Context, description string) (bool, error) {
-	if jobplan.IsRowDescription(description) {
+	url := jobplan.FormatInput(description, false)
+	if url == "" {
 		return false, nil
 	}
-	bucketName, key, _ := strings.Cut(strings.TrimPrefix(description, "s3://"), "/")
+	bucketName, key, _ := strings.Cut(strings.TrimPrefix(url, "s3://"), "/")
 	var stored *metadatapb.Object
 	bucket, err := p.objects.ResolveBucket(ctx, bucketName)
 	if err == nil {

@@ -129,6 +129,30 @@ func TestReuseNamesExactlyTheStaleFiles(t *testing.T) {
 			f.removeToTombstone(firstID)
 			f.runToEnd(spec, api.JobSucceeded)
 		},
+		"a group of a job with --each": func(f *fixture) {
+			spec := f.newGroupSpec()
+			spec.Each = []api.Each{{Name: "k", Values: []string{"1", "2"}}}
+			spec = f.runFirstJob(spec)
+			firstID := spec.Reuse
+			spec.Each, spec.Inputs = nil, []string{f.getURL("in/a*")}
+			spec = f.runFirstJob(spec)
+			f.deleteKey("in/b1")
+			f.requireStaleFiles(spec, "b")
+			f.removeToTombstone(firstID)
+			f.requireStaleFiles(spec, "b")
+			f.putObjects(map[string]string{"in/b1": "b1\n"})
+			f.runToEnd(spec, api.JobSucceeded)
+		},
+		"a map of a job with --each": func(f *fixture) {
+			f.putObjects(map[string]string{"in/a": "a\n", "in/b": "b\n"})
+			spec := f.newPublishingSpec(mapPhase(writeLineFiles))
+			spec.Each, spec.Overwrite = []api.Each{{Name: "k", Values: []string{"1"}}}, true
+			spec = f.runFirstJob(spec)
+			spec.Each, spec.Inputs = nil, []string{f.getURL("in/a")}
+			spec = f.runFirstJob(spec)
+			f.deleteKey("in/b")
+			f.requireStaleFiles(spec, "b")
+		},
 		"a deleted input of another group": func(f *fixture) {
 			spec := f.runFirstJob(f.newGroupSpec())
 			f.deleteKey("in/a2")
