@@ -3,6 +3,8 @@ package service
 import (
 	"context"
 	"path"
+	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
@@ -18,12 +20,29 @@ const maxScriptCount, maxScriptSize = 16, 256 << 10
 // undecidedTitle is a sheet of one column, of whose first two lines the job's commands use neither as a variable.
 type undecidedTitle struct{ sheet, commands string }
 
-// checkTitleInScripts repeats table.CheckTitle with the text of the assets that the commands name, and of those that these name.
+// moduleSuffixes are omitted by the statement that imports a file.
+var moduleSuffixes = []string{".py", ".pm", ".rb", ".js", ".lua"}
+
+// containsAssetName reports whether text has the file name of the asset, or its module name as a word.
+func containsAssetName(text, assetName string) bool {
+	fileName, suffix := path.Base(assetName), path.Ext(assetName)
+	if isContained := strings.Contains(text, fileName); isContained || !slices.Contains(moduleSuffixes, suffix) {
+		return isContained
+	}
+	moduleName := strings.TrimSuffix(fileName, suffix)
+	if moduleName == "__init__" || moduleName == "__main__" {
+		moduleName = path.Base(path.Dir(assetName))
+	}
+	isMatch, _ := regexp.MatchString(`\b`+regexp.QuoteMeta(moduleName)+`\b`, text) // Only invalid UTF-8 is an error, and no module name.
+	return isMatch
+}
+
+// checkTitleInScripts repeats table.CheckTitle with the text of the assets that the commands or --init name, and of those that these name.
 func (s *Service) checkTitleInScripts(ctx context.Context, plan *jobpb.Plan, title *undecidedTitle) error {
-	texts, isNamed := []string{title.commands}, map[int]bool{}
+	texts, isNamed := []string{plan.Init, title.commands}, map[int]bool{}
 	for position := 0; position < len(texts); position++ {
 		for index, name := range plan.AssetNames {
-			if isNamed[index] || len(isNamed) == maxScriptCount || !strings.Contains(texts[position], path.Base(name)) {
+			if isNamed[index] || len(isNamed) == maxScriptCount || !containsAssetName(texts[position], name) {
 				continue
 			}
 			isNamed[index] = true
@@ -43,7 +62,8 @@ func (s *Service) checkTitleInScripts(ctx context.Context, plan *jobpb.Plan, tit
 			}
 		}
 	}
-	if _, err := table.CheckTitle(title.sheet, strings.Join(texts, "\n")); err != nil {
+	// The variables of a row are not set for --init.
+	if _, err := table.CheckTitle(title.sheet, strings.Join(texts[1:], "\n")); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the table of tasks, %w", err)
 	}
 	return nil

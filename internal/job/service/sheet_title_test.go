@@ -31,6 +31,23 @@ func TestTitleIsFoundThroughTheScriptsAmongTheAssets(t *testing.T) {
 	}
 }
 
+func TestTitleIsFoundThroughModulesAndInit(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	const readVariable = `os.environ.get("gene")`
+	f.putObjects(map[string]string{"tools/main.py": "import helper", "tools/helper.py": readVariable, "tools/counting/__init__.py": readVariable})
+	submitJob := func(init, command string) error {
+		spec := f.newTableSpec(titledSheet, mapPhase(command))
+		spec.Init, spec.Assets = init, []api.Asset{{URL: f.getURL("tools/")}}
+		_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: spec})
+		return err
+	}
+	for command, init := range map[string]string{"python3 tools/main.py": "", "python3 -m tools.helper": "", "python3 -m tools.counting": "", "./tool": "cp tools/helper.py tool"} {
+		require.ErrorContains(t, submitJob(init, command), "may be the header below the title", command)
+	}
+	require.NoError(t, submitJob(`gene=1; echo "$gene"`, "echo helpers"))
+}
+
 func TestKnownBugTitleAboveAColumnThatOnlyAScriptReads(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
