@@ -53,6 +53,11 @@ func printClusterStatus(output io.Writer, status *api.ClusterStatus) error {
 		if group.StopReason != "" {
 			fmt.Fprintf(output, "%s: %s\n\n", group.Name, escapeText(group.StopReason))
 		}
+		for _, replica := range group.Replicas {
+			if replica.State == api.ReplicaRecovering && replica.Detail != "" {
+				fmt.Fprintf(output, "%s on %s: %s\n\n", group.Name, replica.Node, escapeText(replica.Detail))
+			}
+		}
 	}
 	for _, warning := range status.ToolWarnings {
 		fmt.Fprintf(output, "warning: %s\n\n", escapeText(warning))

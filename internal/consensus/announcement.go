@@ -5,6 +5,7 @@ package consensus
 // until a later epoch supersedes them, or that node shows that its suspension has ended without a promotion.
 //
 // A suspended replica takes no envelope. So one that echoes a peer epoch from after the announcement is that proof.
+// The node's removal from the cluster also ends the wait, because a removed node supersedes no replica.
 
 import (
 	"context"
@@ -36,22 +37,36 @@ func (h *Host) receiveAnnouncement(ctx context.Context, _ rpc.NodeID, request *c
 
 func (r *replica) isAwaitingPromotion() bool { return len(r.log.announcedNodes) > 0 }
 
-func (r *replica) probeAnnouncedNodes() {
+func (r *replica) tickAnnouncements() {
 	for _, id := range r.log.announcedNodes {
-		r.getPeer(rpc.NodeID(id)).getEnvelope().Probe = true
+		if r.isNodeRemoved(rpc.NodeID(id)) {
+			r.group.logger.Info("the node of an announced promotion has been removed", "peer", id)
+			r.deleteAnnouncement(id)
+		} else {
+			r.getPeer(rpc.NodeID(id)).getEnvelope().Probe = true
+		}
 	}
+}
+
+func (r *replica) isNodeRemoved(id rpc.NodeID) bool {
+	node, _ := r.group.host.config.Transport.GetPeer(id)
+	return node.IsRemoved
+}
+
+func (r *replica) deleteAnnouncement(id uint32) {
+	r.log.announcedNodes = slices.DeleteFunc(slices.Clone(r.log.announcedNodes), func(other uint32) bool { return other == id })
+	r.write(r.log.buildRecord(r.log.getLastIndex()), nil)
 }
 
 // withdrawAnnouncement takes an envelope of this replica's recovery epoch.
 func (r *replica) withdrawAnnouncement(sender *peer, envelope *consensuspb.Envelope) {
-	if index := slices.Index(r.log.announcedNodes, uint32(sender.id)); index >= 0 && envelope.EchoedEpoch == sender.epoch {
+	if slices.Contains(r.log.announcedNodes, uint32(sender.id)) && envelope.EchoedEpoch == sender.epoch {
 		r.group.logger.Info("an announced promotion has not taken place", "peer", sender.id)
-		r.log.announcedNodes = slices.Delete(slices.Clone(r.log.announcedNodes), index, index+1)
-		r.write(r.log.buildRecord(r.log.getLastIndex()), nil)
+		r.deleteAnnouncement(uint32(sender.id))
 	}
 }
 
 func (r *replica) describeAnnouncement() string {
 	node, _ := r.group.host.config.Transport.GetPeer(rpc.NodeID(r.log.announcedNodes[0]))
-	return fmt.Sprintf("an interrupted recovery may have promoted node %s; start that node, even with an empty disk, or repeat the command", node.Name)
+	return fmt.Sprintf("an interrupted recovery may have promoted node %s; start that node on its disk; if it is lost, repeat the command, or remove the node", node.Name)
 }

@@ -80,6 +80,32 @@ func TestInterruptedPromotionStopsTheSurvivors(t *testing.T) {
 	require.Equal(t, confirmedCount+1, c.write("east-2", "key", AllSites))
 }
 
+func TestRemovalOfThePromotedNodeEndsTheAnnouncement(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	count := c.write("east-1", "key", AllSites)
+	c.isolate("east-1")
+	c.announcePromotion("east-1", "east-2")
+	require.NoError(t, c.nodes["east-1"].host.PromoteReplica(t.Context(), testGroup, 0))
+	c.resetReplica("east-1")
+	c.endSuspension("east-2")
+	c.requireNoWrite("west-1", "east-2")
+	removed := c.nodes["east-1"].host.self
+	removed.IsRemoved = true
+	for _, name := range fiveVoters[1:] {
+		c.nodes[name].host.config.Transport.SetPeer(removed)
+	}
+	require.Greater(t, c.write("west-1", "key", AllSites), count)
+
+	var envelope consensuspb.Envelope
+	c.nodes["east-1"].inspect(func(r *replica) { r.getPeer(c.nodes["east-2"].id).sealEnvelope(&envelope) })
+	var failure error
+	c.nodes["east-2"].inspect(func(r *replica) {
+		r.loop.dispatchEnvelope(removed.ID, &envelope)
+		failure = r.status.Failure
+	})
+	require.NoError(t, failure)
+}
+
 func TestSurvivorsResumeIfTheAnnouncedNodeWasNotPromoted(t *testing.T) {
 	t.Parallel()
 	for _, isRestarted := range []bool{false, true} {

@@ -103,7 +103,11 @@ func (r *replica) isUnestablished() bool {
 }
 
 // mayBeSupersededBy also accepts any promotion that follows this replica's suspension, since that has compared its log.
+// It refuses a removed node, after whose interrupted promotion the group may have continued.
 func (r *replica) mayBeSupersededBy(sender rpc.NodeID) bool {
+	if r.isNodeRemoved(sender) {
+		return false
+	}
 	soleSite := r.group.host.config.Transport.GetHistory().SoleSite
 	return soleSite == "" || r.getSite(sender) == soleSite || r.loop.now < r.suspensionDeadline
 }

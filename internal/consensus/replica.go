@@ -218,7 +218,7 @@ func (r *replica) tick() {
 	}
 	r.tickRecovery()
 	r.resolveIncarnations()
-	r.probeAnnouncedNodes()
+	r.tickAnnouncements()
 	r.tickRollbackEvidence()
 	r.updateBlocker()
 	if r.isLeader() {

@@ -205,6 +205,9 @@ func (v View) DescribeGroup(group consensus.GroupID) api.GroupStatus {
 			described.State = api.ReplicaLeaving
 		case replica == nil || leader != nil && !slices.Contains(voters, id):
 			described.State = api.ReplicaJoining
+		case leader != nil && replica.Blocker != "":
+			// Without a leader the blocker is the group's StopReason.
+			described.State, described.Detail = api.ReplicaRecovering, replica.Blocker
 		case replica.Recovering:
 			described.State = api.ReplicaRecovering
 		case replica.HashMismatch && replica.DiscardCount == 0:
