@@ -24,7 +24,11 @@ The second node must have no pending task, and must not be overdue itself, so a 
 | Stored inputs | 350 | 470 once, otherwise 2,090 to 2,350 | 370 to 420 |
 | Inline inputs | 300 | 370 once, otherwise 2,090 to 2,290 | 330 to 370 |
 
-Without a stall both made the same number of assignments.
+Without a stall both made the same number of assignments. In `TestLargeJob`, with 476 unmodified nodes and 200,000 tasks, a stall of 700 ms from 60 or 100 ms into the job gave 291 and 306 ms, against 288 without one.
+About 240 tasks ran twice.
+
+A task's duration leaves out the store of its output, so such nodes look late. Allowing them 50 ms more took the repeated tasks with a file from 14, 22 and 23% to 14, 18 and 18% at 105 tasks a node,
+most of which come from the simulation's first duration, and from at most 1.6% to none at 210. It would delay each stalled job as much, and was dropped.
 
 **Cost.** Among short tasks, one that takes over 35 ms and four times its expected duration gets its second attempt then, and not after 5 s.
 
