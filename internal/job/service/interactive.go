@@ -154,6 +154,9 @@ func (s *Service) getShellTask(ctx context.Context, resolved *resolvedSpec) (*jo
 	if missing := listMissingObjects(plan, tasks[0]); len(missing) > 0 {
 		return nil, rpc.Errorf(rpc.Absent, "%s does not exist", strings.Join(missing, ", "))
 	}
+	if failure := tasks[0].Failure; failure != nil {
+		return nil, rpc.Errorf(rpc.Conflict, "%s", failure.Message)
+	}
 	return tasks[0], nil
 }
 

@@ -16,6 +16,7 @@ func TestTitleIsFoundThroughTheScriptsAmongTheAssets(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	f.putObjects(map[string]string{
 		"tools/count.sh": `echo "$gene"`, "tools/run.sh": `bash "$(dirname "$0")/count.sh"`, "tools/empty.sh": "", "tools/row.sh": `A=1; echo "$A $gene"`,
+		"tools/note.sh": "# $A is obsolete\ntrue", "tools/usage.sh": "# needs $gene\nA=1; echo $A",
 	})
 	newSpec := func(sheet, script string) api.JobSpec {
 		spec := f.newTableSpec(sheet, mapPhase("./tools/"+script))
@@ -26,7 +27,7 @@ func TestTitleIsFoundThroughTheScriptsAmongTheAssets(t *testing.T) {
 		_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: newSpec(titledSheet, script)})
 		require.ErrorContains(t, err, "gene, may be the header below the title Cohort2027")
 	}
-	for _, script := range []string{"run.sh", "empty.sh", "row.sh"} {
+	for _, script := range []string{"run.sh", "empty.sh", "row.sh", "note.sh", "usage.sh"} {
 		f.runToEnd(newSpec("gene\nA\nB\n", script), api.JobSucceeded)
 	}
 }

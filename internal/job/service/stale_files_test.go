@@ -278,8 +278,15 @@ func TestIndexIsCheckedAgainstDataThatWasReplacedDuringItsReducer(t *testing.T) 
 			reader.Inputs, reader.Sidecars = []string{f.getURL("published/a.bam")}, []string{".bai"}
 			_, results := f.runToEnd(reader, api.JobFailed)
 			require.Equal(t, []api.TaskErrorCode{api.InputUnavailable}, listResultCodes(results))
+			shellSpec := &api.ShellSpec{Input: reader.Inputs[0], Sidecars: reader.Sidecars, Command: "true"}
+			_, err := f.jobs.OpenShell(t.Context(), f.user, shellSpec)
+			require.ErrorContains(t, err, "for another version of")
+
 			f.putObjects(map[string]string{"published/a.bam": "old"})
 			f.runToEnd(reader, api.JobSucceeded)
+			shell, err := f.jobs.OpenShell(t.Context(), f.user, shellSpec)
+			require.NoError(t, err)
+			require.NoError(t, f.jobs.CloseShell(t.Context(), f.user, shell.ID))
 		})
 	}
 }
