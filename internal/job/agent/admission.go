@@ -171,16 +171,21 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 			firstInHeadroom = j
 		}
 	}
-	if first != nil && a.fitsCapacity(first) {
-		a.getUsage(first).isBackfilled = false
+	switch {
+	case first == nil:
+		return nil
+	case a.fitsCapacity(first) || a.fitsBesideHeadroomTasks(first):
+		usage := a.getUsage(first)
+		usage.isBackfilled, usage.isInHeadroom = false, false
 		return first
-	}
-	if first == nil || firstInHeadroom != nil {
+	case firstInHeadroom != nil:
+		a.getUsage(firstInHeadroom).isInHeadroom = true
 		return firstInHeadroom
 	}
 	backfilled := a.chooseBackfillJob(first, jobs)
 	if backfilled != nil {
-		a.getUsage(backfilled).isBackfilled = true
+		usage := a.getUsage(backfilled)
+		usage.isBackfilled, usage.isInHeadroom = true, false
 	}
 	return backfilled
 }

@@ -12,6 +12,8 @@ type jobUsage struct {
 	lastStartAt time.Time
 	// isBackfilled is set if the job's last start was a backfill.
 	isBackfilled bool
+	// isInHeadroom is set if the job's only task has started through the headroom.
+	isInHeadroom bool
 }
 
 // getUsage adds an entry to usageByJob, which release removes with the job's last running task.
@@ -48,4 +50,19 @@ func (a *allocator) chooseBackfillJob(waiting *jobState, jobs map[string]*jobSta
 		}
 	}
 	return first
+}
+
+// fitsBesideHeadroomTasks reports whether j has a CPU reservation and no running task, and would fit but for the cores of
+// tasks that have started through the headroom. Those could have followed it, and two such jobs need never be idle together.
+func (a *allocator) fitsBesideHeadroomTasks(j *jobState) bool {
+	if j.runningCount > 0 || j.getNextReservation().GetMillicores() == 0 {
+		return false
+	}
+	used := a.used
+	for _, usage := range a.usageByJob {
+		if usage.isInHeadroom {
+			used.Millicores -= usage.used.Millicores
+		}
+	}
+	return used.add(j.getCharge(a.capacity)).fitsIn(a.capacity)
 }

@@ -55,3 +55,20 @@ func TestLongerAndUnmeasuredTasksAreNotBackfilled(t *testing.T) {
 	f.admitAll()
 	require.Equal(t, []int{0, 0}, []int{longer.runningCount, unmeasured.runningCount})
 }
+
+func TestDefaultJobsDoNotStarveAReservation(t *testing.T) {
+	f := newAllocatorFixture(4)
+	first, second := f.addJob(1, &jobpb.Limits{}), f.addJob(1, &jobpb.Limits{})
+	f.admitAll()
+	wide := f.addJob(1, &jobpb.Limits{Millicores: 4000})
+	for _, j := range []*jobState{first, second, first, second} {
+		require.Zero(t, wide.runningCount)
+		f.finishTask(j)
+	}
+	require.Equal(t, []int{1, 1, 1}, []int{wide.runningCount, first.runningCount, second.runningCount})
+
+	// A second reservation still waits for the first.
+	other := f.addJob(2, &jobpb.Limits{Millicores: 1000})
+	f.admitAll()
+	require.Zero(t, other.runningCount)
+}
