@@ -52,6 +52,8 @@ type workerProcess struct {
 	residentBytes   int64
 	measurementCost time.Duration
 	stall           stallDetector
+	// hasClosedStdinBesideTimer is set if stall has ended stdin while a thread could still wake by itself.
+	hasClosedStdinBesideTimer bool
 }
 
 func newWorkerProcess(server *workerServer, e *Execution, first *workerTask) (w *workerProcess, err error) {
@@ -87,6 +89,10 @@ func (w *workerProcess) serve() error {
 	}
 	signalAll(unix.SIGKILL)
 	w.hasEnded = true
+	if w.task != nil && w.hasClosedStdinBesideTimer && len(w.pipes.printed) == 0 && e.limitFailure == nil {
+		// No answer was in a buffer, so the timer may have been that of the task. It runs again with an open stdin.
+		w.isVoid, w.server.hasAsynchronousWorker = true, true
+	}
 	return err
 }
 
@@ -189,8 +195,10 @@ func (w *workerProcess) checkProgress() (err error) {
 	case w.server.batch != nil && age > max(maxBatchedTaskDuration, w.startDuration):
 		w.isVoid = true
 	case w.pipes.stdin >= 0 && w.stall.isWaitingForStdin(w.pipes.stdin) && !w.pipes.hasUnreadStdout():
-		err = w.observeOrder()
-		w.pipes.closeStdin()
+		if hasTimer := w.stall.last.hasTimer; !hasTimer || !w.server.hasAsynchronousWorker {
+			err, w.hasClosedStdinBesideTimer = w.observeOrder(), hasTimer
+			w.pipes.closeStdin()
+		}
 	}
 	return err
 }

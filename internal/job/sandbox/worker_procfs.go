@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"os"
 	"strconv"
 	"strings"
@@ -43,7 +44,7 @@ const (
 )
 
 // stallDetector finds a worker that waits for its next task while the runner waits for its answer, as one does that
-// leaves the answer in a buffer. The end of stdin makes it exit and flush. A wrong finding costs only a new worker.
+// leaves the answer in a buffer. The end of stdin makes it exit and flush. A wrong finding costs a new worker, and may repeat the task.
 type stallDetector struct {
 	last blockedCalls
 	// The readers of stdin have not moved since idleStart, when the worker had used idleCPUTime.
@@ -97,7 +98,8 @@ func listBlockedCalls(stdinName string) (calls blockedCalls) {
 			const timeoutField = 4
 			fields := strings.Fields(call)
 			if len(fields) <= timeoutField {
-				calls.hasRunningThread = true
+				// A zombie is in no call either.
+				calls.hasRunningThread = calls.hasRunningThread || !bytes.Contains(buffer.read(directory+thread+"/status"), []byte("\nState:\tZ"))
 				continue
 			}
 			readsStdin := false

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestUnflushedAnswerOfAWorkerWithATimerArrives(t *testing.T) {
@@ -16,6 +19,44 @@ func TestUnflushedAnswerOfAWorkerWithATimerArrives(t *testing.T) {
 	result := w.runAlone("pass", textInput)
 	require.Nil(t, result.Failure)
 	require.Contains(t, string(result.Stderr), unflushedAnswerNote)
+}
+
+func TestTaskThatSleepsBesideTheReaderOfStdinSucceeds(t *testing.T) {
+	t.Parallel()
+	w := newFixture(t, Config{}).newWorker(Spec{})
+	w.command = `python3 -c '
+import json, sys, threading, time
+def run_task(task):
+    time.sleep(8)
+    open(task["output_file"], "w").close()
+    print(json.dumps({"id": task["id"], "status": 0}), flush=True)
+for line in sys.stdin:
+    threading.Thread(target=run_task, args=(json.loads(line),), daemon=True).start()'`
+	require.Nil(t, w.runAlone("pass", textInput).Failure)
+}
+
+func TestUnflushedAnswerOfAWorkerWithAZombieArrives(t *testing.T) {
+	t.Parallel()
+	w := newFixture(t, Config{}).newWorker(Spec{Environment: []string{"START=os.fork() or os._exit(0)"}})
+	w.command = `python3 -c "$(sed 's/, flush=True//' worker.py)"`
+	result := w.runAlone("pass", textInput)
+	require.Nil(t, result.Failure)
+	require.Contains(t, string(result.Stderr), unflushedAnswerNote)
+}
+
+func TestKnownBugUnflushedAnswerOfAnEventLoopNeverArrives(t *testing.T) {
+	t.Parallel()
+	w := newFixture(t, Config{}).newWorker(Spec{Limits: Limits{Timeout: 3 * minIdleDuration}})
+	w.command = `python3 -c '
+import json, select, sys
+poller = select.epoll()
+poller.register(0, select.EPOLLIN)
+while poller.poll() and (line := sys.stdin.readline()):
+    task = json.loads(line)
+    open(task["output_file"], "w").close()
+    print(json.dumps({"id": task["id"], "status": 0}))'`
+	failure := w.runAlone("pass", textInput).Failure
+	testenv.ExpectBugIf(t, "N1035", failure != nil && failure.Code == api.Timeout, "the task has waited for its timeout")
 }
 
 func TestWorkerWithATimerIsStalledOnlyWhileItIsIdle(t *testing.T) {
