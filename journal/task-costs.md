@@ -101,5 +101,5 @@ Keeping uploads in the page cache was not built. Each copy would pay for it, and
 | `zcat \| cut \| sort \| uniq -c` | 784, 795, 746 | 886, 880, 782 | 2,051 |
 | Python's `gzip` | 1,896, 1,737, 1,750 | 2,102, 1,952, 1,873 | 1,371 |
 
-The new build is up to 15% slower in this single pair, which was not repeated on a quiet machine. The first read of a copy by such a program pays for its check: 24 to 30 ms of CPU time, of which 7 start the child process.
+The new build is up to 15% slower in this pair, and was slower in most cells of three more under a rising load. Run at the same time on four cores each, with the cores then swapped, the builds did not differ for samtools or `cut`. No quiet machine was tried. The first read of a copy by such a program pays for its check: 24 to 30 ms of CPU time, of which 7 start the child process.
 The 4 ms that [the linker's stops](bugs/n804-unobserved-reads.md) add to a start of samtools fall only on that read too. They stay, since a filter cannot tell the linker's mappings from those of an input.

@@ -55,6 +55,8 @@ type allocator struct {
 	capacity, used Resources
 	usedByUser     map[uint64]Resources
 	usageByJob     map[*jobState]*jobUsage
+	// regularAttempts are the running ones that have started in fair order: not as a backfill or through the headroom.
+	regularAttempts map[*attempt]struct{}
 	// launchLimit bounds the launch slots of a paced job. Zero means no bound.
 	launchLimit int
 	// startCount orders starts, so that equal shares alternate.
@@ -98,7 +100,7 @@ func (a *allocator) acquireCharge(j *jobState, charge Resources) {
 	a.used = a.used.add(charge)
 	a.usedByUser[j.plan.OwnerId] = a.usedByUser[j.plan.OwnerId].add(charge)
 	usage := a.getUsage(j)
-	usage.used, usage.lastStartAt = usage.used.add(charge), time.Now()
+	usage.used = usage.used.add(charge)
 	a.startCount++
 	if a.memoryLimitSum += getMemoryLimit(charge); a.used.Millicores <= a.getHeadroomLimit() {
 		a.lastStartAt = time.Now()

@@ -206,7 +206,7 @@ func (a *Agent) admitAttempt() *attempt {
 		return nil
 	}
 	t := j.queue[0]
-	t.charge, t.startedAt = a.allocator.acquire(j), time.Now()
+	a.allocator.acquireForAttempt(t)
 	j.queue[0], j.queue = nil, j.queue[1:]
 	t.ctx, t.cancel = context.WithCancel(j.ctx)
 	j.started = append(j.started, t.id)
@@ -219,7 +219,7 @@ func (a *Agent) admitAttempt() *attempt {
 
 // releaseSlot returns a running attempt's share of the node. The caller holds the mutex.
 func (a *Agent) releaseSlot(t *attempt) {
-	a.allocator.release(t.job, t.charge)
+	a.allocator.releaseForAttempt(t)
 	t.releaseLaunchSlot()
 	t.releaseWorkerSlot()
 	if t.duration > 0 {

@@ -18,11 +18,12 @@ import (
 
 type allocatorFixture struct {
 	allocator
-	jobs map[string]*jobState
+	jobs    map[string]*jobState
+	running map[*jobState][]*attempt
 }
 
 func newAllocatorFixture(coreCount uint64) *allocatorFixture {
-	return &allocatorFixture{allocator{capacity: Resources{coreCount * 1000, 4 << 30, 100 << 30}, usedByUser: map[uint64]Resources{}}, map[string]*jobState{}}
+	return &allocatorFixture{allocator{capacity: Resources{coreCount * 1000, 4 << 30, 100 << 30}, usedByUser: map[uint64]Resources{}}, map[string]*jobState{}, map[*jobState][]*attempt{}}
 }
 
 func (f *allocatorFixture) addJob(ownerID uint64, limits *jobpb.Limits) *jobState {
@@ -34,12 +35,17 @@ func (f *allocatorFixture) addJob(ownerID uint64, limits *jobpb.Limits) *jobStat
 func (f *allocatorFixture) admitAll() {
 	for j := f.chooseJob(f.jobs); j != nil; j = f.chooseJob(f.jobs) {
 		j.queue = j.queue[1:]
-		f.acquire(j)
+		t := &attempt{job: j}
+		f.acquireForAttempt(t)
+		f.running[j] = append(f.running[j], t)
 	}
 }
 
+// finishTask ends the job's newest task.
 func (f *allocatorFixture) finishTask(j *jobState) {
-	f.release(j, j.getCharge(f.capacity))
+	last := len(f.running[j]) - 1
+	f.releaseForAttempt(f.running[j][last])
+	f.running[j] = f.running[j][:last]
 	f.admitAll()
 }
 

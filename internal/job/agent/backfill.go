@@ -8,8 +8,7 @@ import "time"
 
 // jobUsage describes the running tasks of one job.
 type jobUsage struct {
-	used        Resources
-	lastStartAt time.Time
+	used Resources
 	// isBackfilled is set if the job's last start was a backfill.
 	isBackfilled bool
 	// isInHeadroom is set if the job's only task has started through the headroom.
@@ -27,12 +26,30 @@ func (a *allocator) getUsage(j *jobState) *jobUsage {
 	return a.usageByJob[j]
 }
 
-// isBlockedByLongTasks reports whether charge does not fit beside the jobs that have started no task for minAge.
-// Backfilled ones do not count, since two of them could otherwise admit each other without end.
+// acquireForAttempt charges t, the next task of the job that chooseJob has returned.
+func (a *allocator) acquireForAttempt(t *attempt) {
+	t.charge, t.startedAt = a.acquire(t.job), time.Now()
+	if usage := a.getUsage(t.job); usage.isBackfilled || usage.isInHeadroom {
+		return
+	}
+	if a.regularAttempts == nil {
+		a.regularAttempts = map[*attempt]struct{}{}
+	}
+	a.regularAttempts[t] = struct{}{}
+}
+
+func (a *allocator) releaseForAttempt(t *attempt) {
+	a.release(t.job, t.charge)
+	delete(a.regularAttempts, t)
+}
+
+// isBlockedByLongTasks reports whether charge does not fit beside the regularAttempts that have run for minAge.
+// The others do not count, since they could otherwise admit one another without end.
 func (a *allocator) isBlockedByLongTasks(charge Resources, minAge time.Duration) bool {
-	for _, usage := range a.usageByJob {
-		if !usage.isBackfilled && time.Since(usage.lastStartAt) >= minAge {
-			charge = charge.add(usage.used)
+	latestStart := time.Now().Add(-minAge)
+	for t := range a.regularAttempts {
+		if t.startedAt.Before(latestStart) {
+			charge = charge.add(t.charge)
 		}
 	}
 	return !charge.fitsIn(a.capacity)

@@ -18,8 +18,10 @@ func (f *allocatorFixture) addMeasuredJob(ownerID uint64, meanDuration time.Dura
 }
 
 func (f *allocatorFixture) ageRunningTasks(age time.Duration) {
-	for _, usage := range f.usageByJob {
-		usage.lastStartAt = usage.lastStartAt.Add(-age)
+	for _, attempts := range f.running {
+		for _, t := range attempts {
+			t.startedAt = t.startedAt.Add(-age)
+		}
 	}
 }
 
@@ -47,6 +49,18 @@ func TestShortTasksUseTheCoresOfAWaitingReservation(t *testing.T) {
 		f.finishTask(j)
 	}
 	require.Equal(t, []int{1, 0, 0}, []int{wide.runningCount, first.runningCount, second.runningCount})
+}
+
+func TestLongTaskStillCountsAfterItsOwnJobIsBackfilled(t *testing.T) {
+	f, mixed, wide := newBlockedFixture()
+	mixed.queue, mixed.meanDuration = []*attempt{{}, {}}, 200*time.Millisecond
+	f.admitAll()
+	require.Equal(t, 3, mixed.runningCount)
+	f.finishTask(mixed)
+	f.finishTask(mixed)
+	later := f.addMeasuredJob(3, 200*time.Millisecond)
+	f.admitAll()
+	require.Equal(t, []int{1, 0, 7}, []int{mixed.runningCount, wide.runningCount, later.runningCount})
 }
 
 func TestLongerAndUnmeasuredTasksAreNotBackfilled(t *testing.T) {
