@@ -19,12 +19,9 @@ package consensus
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -32,7 +29,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
-	"github.com/mobula-store/mobula/internal/durable"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -43,8 +39,6 @@ const (
 	lineageClassCount = 8
 	// suspensionTimeout returns a suspended replica to service if no promotion follows.
 	suspensionTimeout = 15 * time.Second
-	// supersededSuffix names the directory of a group whose state a forced recovery has replaced.
-	supersededSuffix = ".superseded"
 )
 
 // ErrResetRequired is the Failure of a replica after a forced recovery. Its owner calls ResetGroup and starts it again.
@@ -61,6 +55,8 @@ type forcedRecovery struct {
 	supersedingTerm, supersedingNonce uint64
 	// hasRestoredDatabase is set if this replica begins that epoch, from a backup. See restore.go.
 	hasRestoredDatabase bool
+	// promotedLog is set if this replica begins an epoch from its superseded state. See superseded.go.
+	promotedLog *memoryLog
 }
 
 // chooseEpochTerm returns the first term of an epoch in the generation after that of highestTerm. No two of voters choose the same.
@@ -149,8 +145,12 @@ func (h *Host) InspectGroups(ctx context.Context, suspended []GroupID) ([]Inspec
 				r.handleReady()
 				r.suspensionDeadline = h.loop.now + suspensionTimeout
 			}
-			last := r.log.getLastID()
-			inspections = append(inspections, Inspection{r.status, g.config.ID, last.term, last.index, r.needsSnapshot(), h.loop.isDiskStalled()})
+			status, last, needsSnapshot := r.status, r.log.getLastID(), r.needsSnapshot()
+			if state := r.getSupersededState(); state != nil && status.Leader == 0 {
+				status.Recovering, status.Voters = true, rpc.ConvertIDs[rpc.NodeID](state.membership.Voters)
+				last, needsSnapshot = state.log.getLastID(), false
+			}
+			inspections = append(inspections, Inspection{status, g.config.ID, last.term, last.index, needsSnapshot, h.loop.isDiskStalled()})
 		}
 		done <- nil
 	})
@@ -165,19 +165,28 @@ func (h *Host) InspectGroups(ctx context.Context, suspended []GroupID) ([]Inspec
 func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint64, commands ...[]byte) error {
 	return h.runOnLoop(ctx, func(done chan<- error) {
 		r := h.loop.replicas[id]
-		if r == nil || h.loop.now >= r.suspensionDeadline || r.needsSnapshot() {
+		if r == nil || h.loop.now >= r.suspensionDeadline || r.needsSnapshot() && r.getSupersededState() == nil {
 			done <- rpc.Errorf(rpc.NotReady, "node %s has no suspended and complete replica of group %d", h.self.Name, id)
 			return
 		}
 		r.handleReady()
-		term := chooseEpochTerm(max(highestTerm, r.log.term, r.status.MarkTerm), r.status.Voters, r.self)
-		entries, err := r.buildPromotionEntries(term)
+		log, superseded := r.log, r.getSupersededState()
+		membership, err := r.computeMembership(log.getLastIndex())
+		voters := r.status.Voters
+		if superseded != nil {
+			log, membership, voters, err = superseded.log, superseded.membership, rpc.ConvertIDs[rpc.NodeID](superseded.membership.Voters), nil
+		}
 		if err != nil {
 			done <- err
 			return
 		}
-		r.group.logger.Warn("forced recovery: this replica becomes the only member", "last_index", r.log.getLastIndex())
-		log, previousIndex := r.log, r.log.getLastIndex()
+		term, previousIndex := chooseEpochTerm(max(highestTerm, r.log.term, log.term, r.status.MarkTerm), voters, r.self), log.getLastIndex()
+		entries, err := r.buildPromotionEntries(membership, term, previousIndex)
+		if err != nil {
+			done <- err
+			return
+		}
+		r.group.logger.Warn("forced recovery: this replica becomes the only member", "last_index", previousIndex, "from_superseded_state", superseded != nil)
 		for _, command := range commands {
 			data := appendField(make([]byte, commandHeaderBytes), command)
 			encodeCommandHeader(data, 0, 0)
@@ -186,6 +195,13 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 		log.replaceAfter(previousIndex, entries)
 		log.term, log.vote, log.commit = term, raft.None, log.getLastIndex()
 		log.recoveryNonce, log.announcedNodes = generateRecoveryNonce(), nil
+		if superseded != nil {
+			// ResetGroup writes the log once the present database is out of the way.
+			r.promotedLog = log
+			r.stop(ErrResetRequired)
+			done <- nil
+			return
+		}
 		h.loop.write(log.buildRecord(previousIndex), func(_ uint64, err error) { done <- err })
 		// The survivors learn of the new epoch before their suspension ends.
 		for _, p := range r.peers {
@@ -195,12 +211,8 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 	})
 }
 
-// buildPromotionEntries returns the changes that leave this replica as the only member after its last entry.
-func (r *replica) buildPromotionEntries(term uint64) ([]*raftpb.Entry, error) {
-	membership, err := r.computeMembership(r.log.getLastIndex())
-	if err != nil {
-		return nil, err
-	}
+// buildPromotionEntries returns the changes after lastIndex that leave this replica as the only member of membership.
+func (r *replica) buildPromotionEntries(membership *consensuspb.Membership, term, lastIndex uint64) ([]*raftpb.Entry, error) {
 	changes := []*raftpb.ConfChange{newConfChange(raftpb.ConfChangeAddNode, uint64(r.self))}
 	for _, id := range slices.Concat(membership.Voters, membership.Learners) {
 		if id != uint64(r.self) {
@@ -213,14 +225,14 @@ func (r *replica) buildPromotionEntries(term uint64) ([]*raftpb.Entry, error) {
 		if err != nil {
 			return nil, err
 		}
-		index := r.log.getLastIndex() + 1 + uint64(offset)
+		index := lastIndex + 1 + uint64(offset)
 		entries = append(entries, &raftpb.Entry{Term: &term, Index: &index, Type: raftpb.EntryConfChange.Enum(), Data: data})
 	}
 	return entries, nil
 }
 
 // ResetGroup stops a replica that has failed with ErrResetRequired, so that it can be started again.
-// A superseded one loses its log, and its database moves to group-N.superseded-TIME.
+// A superseded one restarts empty, and its state moves to group-N.superseded-TIME.
 func (h *Host) ResetGroup(id GroupID) error {
 	h.lifecycle.Lock()
 	defer h.lifecycle.Unlock()
@@ -228,43 +240,28 @@ func (h *Host) ResetGroup(id GroupID) error {
 	if h.closed || g == nil {
 		return errStopped
 	}
-	if err := h.stopGroup(id); err != nil || g.replica.supersedingTerm == 0 {
+	if err := h.stopGroup(id); err != nil || g.replica.supersedingTerm == 0 && g.replica.promotedLog == nil {
 		return err
 	}
 	// After a crash between these steps, the old log is superseded again.
-	fs, directory := h.config.FS, h.getGroupDirectory(id)
-	if g.store.appliedIndex.Load() > initialEntry.index {
-		// The name differs from that of every database which an earlier reset has kept.
-		if err := fs.Rename(directory, fmt.Sprintf("%s%s-%d", directory, supersededSuffix, time.Now().UnixNano())); err != nil {
-			return err
-		}
-		if err := durable.SyncDirectory(fs, h.config.Directory); err != nil {
-			return err
-		}
+	if err := h.keepSupersededState(g); err != nil {
+		return err
+	}
+	log := g.replica.promotedLog
+	if log == nil {
+		log = newMemoryLog(id)
+		log.term, log.recoveryNonce = g.replica.supersedingTerm, g.replica.supersedingNonce
+	} else if err := h.deleteGroupDirectory(id); err != nil { // It is empty, if it still exists. The next start attaches the database.
+		return err
 	}
 	err := h.runOnLoop(context.Background(), func(done chan<- error) {
-		log := newMemoryLog(id)
-		log.term, log.recoveryNonce, h.loop.logs[id] = g.replica.supersedingTerm, g.replica.supersedingNonce, log
+		h.loop.logs[id] = log
 		h.loop.write(log.buildRecord(initialEntry.index), func(_ uint64, err error) { done <- err })
 	})
 	if err != nil || !g.replica.hasRestoredDatabase {
 		return err
 	}
 	return h.moveRestoredDatabase(id)
-}
-
-// DeleteSupersededMethod deletes the databases that ResetGroup has kept.
-var DeleteSupersededMethod = rpc.NewMethod[rpc.Empty, rpc.Empty]("consensus.deleteSuperseded", rpc.Bulk)
-
-func (h *Host) deleteSuperseded(context.Context, rpc.NodeID, *rpc.Empty) (*rpc.Empty, error) {
-	fs := h.config.FS
-	names, err := fs.List(h.config.Directory)
-	for _, name := range names {
-		if strings.Contains(name, supersededSuffix) {
-			err = errors.Join(err, fs.RemoveAll(fs.PathJoin(h.config.Directory, name)))
-		}
-	}
-	return &rpc.Empty{}, err
 }
 
 // HasGroup reports whether the disk holds a replica of the group.

@@ -133,6 +133,8 @@ type Group struct {
 	spanCache spanCache
 
 	restoreTarget restoreTarget
+	// superseded belongs to the event loop once the replica has started. See getSupersededState.
+	superseded *supersededState
 
 	// ctx ends the goroutines.
 	ctx        context.Context
@@ -163,6 +165,9 @@ func startGroup(host *Host, config GroupConfig) (*Group, error) {
 	}
 	g.applier = newApplier(g)
 	g.store = newStore(g)
+	if err := g.loadSupersededState(); err != nil {
+		return nil, err
+	}
 	state, err := g.store.open()
 	if err != nil {
 		return nil, err

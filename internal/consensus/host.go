@@ -204,6 +204,10 @@ func (h *Host) RemoveGroup(id GroupID) error {
 	if err := <-written; err != nil {
 		return err
 	}
+	return errors.Join(h.deleteSupersededLogs(id), h.deleteGroupDirectory(id))
+}
+
+func (h *Host) deleteGroupDirectory(id GroupID) error {
 	if err := h.config.FS.RemoveAll(h.getGroupDirectory(id)); err != nil {
 		return err
 	}

@@ -31,20 +31,3 @@ func TestKnownBugInterruptedPromotionSupersedesLaterWrites(t *testing.T) {
 	})
 	testenv.ExpectBug(t, "N915", checkCount(c.read(promoted.name, "later"), confirmedCount))
 }
-
-// The partner hears of the new epoch, and the promoted node is lost before it has sent a snapshot.
-func TestKnownBugPromotionEmptiesThePartnerBeforeItsCopy(t *testing.T) {
-	c := startTestCluster(t, fiveVoters, false)
-	c.write("east-1", "key", AllSites)
-	c.crash("west-1", "west-2", "witness-1")
-	c.announcePromotion("east-1", "east-2")
-	require.NoError(t, c.nodes["east-1"].host.PromoteReplica(t.Context(), testGroup, 0))
-	c.resetReplica("east-1")
-	partner := c.nodes["east-2"]
-	c.waitUntil("the reset of east-2", func() bool { return errors.Is(partner.getStatus().Failure, ErrResetRequired) })
-	c.crash("east-1")
-	c.resetReplica(partner.name)
-	var lastEntry entryID
-	partner.inspect(func(r *replica) { lastEntry = r.log.getLastID() })
-	testenv.ExpectBugIf(t, "N1029", lastEntry == initialEntry, "the only surviving replica is empty")
-}
