@@ -20,6 +20,7 @@ they are compared, or a healed link could confirm a write on the replica that wa
 
 Option 3 leaves one replica for a moment. So a shard with one voter refuses writes, and a superseded database is
 renamed, not deleted. It also costs a full copy of each shard, which we have not measured at size.
+Until that copy is complete, the superseded state [can be promoted in turn](bugs/n1029-promotion-empties-the-partner.md).
 
 **The map has the same problem.** Members never return to an older map version, and the lost majority may have
 produced versions of its own. A forced change skips 32,768 versions and sends every member the full map.
