@@ -353,3 +353,31 @@ at a time, so its 11 would take about three minutes (extrapolated).
 
 `go test -run - -bench Million ./internal/blob` stores a million small copies in one storage node. It then opens in 0.9 s,
 its index takes 35 bytes a copy, and it deletes and compacts 350,000 copies a second.
+
+## Version 4 beside version 3, on one machine
+
+The tables of version 4's performance page, with the targets of that time. The results are version 4's. The first is from `scripts/bench-five-commands`, three alternating runs.
+
+| Command | Inputs | Seconds | Write p99, ms | Version 3: seconds; p99 | Against the baseline | Target |
+| --- | --- | --- | --- | --- | --- | --- |
+| `filter` | 200,000 | **3.02, 2.10**, 1.83 | **94, 58, 54** | 6.69, 4.37, 5.04; 124 to 443 | | 2.0 s; 50 ms |
+| `python` | 200,000 | 20.1, 13.9, 8.9 | 102, 69, 35 | | **63, 81**, 105 times its rate, from 1,000 inputs; **0.18, 0.25**, 0.35 of the rate of 32 looping processes | 100; a third |
+| `bash` | 15,000 | 8.16, 5.39, 10.96 | 132, 43, 86 | 20.7, 18.7, 19.3; 80 to 112 | **0.63**, 0.48, **0.86** of its time | 0.6 |
+| `files` | 30,000 | 1.37, 1.10, 1.22 | 100, 72, 99 | 24.4, 21.3, 23.8 | 1.30, 1.33, 1.33 times the same bytes on stdout | 1.5 |
+| `scan`, right after the upload | 320 | 0.96, 1.46, 1.14 | 44, 69, 47 | 5.18, 6.28, 5.72; 656 to 993 | **2.8, 1.8, 2.0** times its rate | 4 |
+| `scan` again | 320 | 0.62, 1.03, 0.67 | 71, 106, 59 | 4.61, 5.60, 5.10; 61 to 78 | 4.3, **2.5, 3.4** | 4 |
+| `scan-awk` | 320 | 4.22, 4.51, 4.29 | 75, 69, 94 | 7.40, 7.57, 7.47; 64 to 98 | **0.83, 0.67, 0.81** | 1.5 |
+
+The host was contended: it withheld 694, 330 and 245 CPU seconds in these runs, and 368 to 1,206 in version 3's. Version 3's outputs of `files` were not verified on stdout, where it adds no newlines.
+On a quiet host with a fast disk, a slightly earlier build ran `filter` in 1.70 to 1.85 s with a p99 of 42 to 49 ms, five times. [A disk that the upload has saturated](../journal/writes-beside-jobs.md#the-slow-disk) can still stall writes for up to 0.4 s.
+
+| Measure | Method | Result | Version 3 | Target |
+| --- | --- | --- | --- | --- |
+| PUT of 4 KB, a fifth of them overwrites: p50; p99, ms | `bench write --size 4096 --rate 1000` | 24.2, 24.1, **26.1**; 27, 27, **33** | 25.6 to 53.6; 55 to 129 | 25; 30 |
+| GET: p50; p99, ms | `bench read --rate 1000` | 2.0, 1.2, 1.9; 2.5 to 3.6 | 1.7 to 4.8; 3.1 to 26 | p50 of 2 |
+| CPU of all nodes for a new key of 4 KB, µs | `bench write --size 4096 --rate 0 --concurrency 2048 --costs` | **502, 472, 447** | 605, 464, 463 | 0.6 times |
+| For an overwrite | With `--overwrite-fraction 0.9` | **539, 510, 519** | 725, 686, 708 | 0.4 times |
+| For a batched deletion and its collection | The difference with `--delete-after 2s` | 81, 89, 114 | 128, 228, 207 | 0.5 times |
+| CPU seconds for a GB of `mobula cp`, up; down | `scripts/bench-transfers`, medians of three | **10.1; 3.8** | 11.5; 4.6 | 0.6; 0.5 times |
+| One upload, MB/s | `bench transfer`, median of three | **543** | 521 | 750 |
+| `sync` of 100,000 unchanged files, s | Alternating with `rclone sync --checksum`, which took 3.63, 3.51, 3.00 | 0.92, 1.09, **3.06** | | Half |

@@ -76,3 +76,22 @@ version 3's `bash` went from 14 to 19 s. The state of the disk was not sampled.
 
 The baselines ran 157, 177 and 215 inputs a second for `python` (55,063, 57,770 and 63,599 in loops), 1,163, 1,330 and 1,181 for `bash`, 120, 125 and 140 for `scan`, and 91, 106 and 92 for `scan-awk`.
 The third `bash` of 10.96 s was not traced. `scan-awk` is no faster than before, and [was slower in a direct comparison](task-costs.md).
+
+## At 1e6385e3, alternating with version 4
+
+`scripts/bench-five-commands` on one guest with 32 EPYC cores, both built without cgo; version 4 is 0707671d. **No run was complete.**
+
+| Run | Build | The vCPUs' wait for the host, s | CPU time received, s | PUT p50; p99, ms | GET | `filter`: s; write p50; p99 | `python`, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Version 4 | 2,710 | 3,452 | Stopped after 330 s | | | |
+| 2 | 1e6385e3 | 3,454 | 3,275 | Likewise | | | |
+| 3 | Version 4 | 1,637 | 4,381 | Likewise | | | |
+| 4 | 1e6385e3 | 2,028 | 4,093 | Likewise | | | |
+| 5 | Version 4 | 22 | 1,698 | 24.2; 26.4 | 1.5; 2.8 | 2.16; 33.2; 54.3 | 12.85 |
+| 6 | 1e6385e3 | 95 | 1,624 | 24.0; 27.3 | 1.2; 2.5 | 1.60; 30.8; 43.9 | 9.44 |
+
+- In the first four runs the host withheld 27 to 51% of the CPU time that the guest asked for. My timeout ended them, and a pipe that shortened their output had buffered all of it.
+- The last two filled the disk in the baseline of `python`, so that command has only a time from its log, without a report or a p99, and the later ones have nothing. Probably the stopped runs had left their clusters' data, and perhaps idle nodes; I could not check that.
+- During `filter` and its upload the host took 4 and 2 s. One pair shows no more than a direction.
+
+A repetition should print each line at once, and give each run a `TMPDIR` that the next one empties after `dev down`.
