@@ -245,6 +245,10 @@ func (w *workerProcess) serveTask() (isAlive bool, err error) {
 	reply, output := &sandboxpb.Reply{Failure: reported}, noWorkerOutput
 	if violation == nil {
 		reply.Reads = w.takeReads()
+		if reported != nil && w.hasClosedStdinBesideTimer {
+			// The end of stdin may have cancelled the task.
+			w.isVoid, w.server.hasAsynchronousWorker = true, true
+		}
 		// The last failure may have left the worker broken.
 		if w.isVoid = w.isVoid || reported != nil && w.hasFailedTask && w.server.isRestartDue(); w.isVoid {
 			return false, nil

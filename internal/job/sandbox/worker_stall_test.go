@@ -35,6 +35,22 @@ for line in sys.stdin:
 	require.Nil(t, w.runAlone("pass", textInput).Failure)
 }
 
+func TestTaskThatTheEndOfStdinCancelsSucceeds(t *testing.T) {
+	t.Parallel()
+	w := newFixture(t, Config{}).newWorker(Spec{})
+	w.command = `python3 -c '
+import json, sys, threading
+shutdown = threading.Event()
+def run_task(task):
+    is_cancelled = shutdown.wait(8)
+    open(task["output_file"], "w").close()
+    print(json.dumps({"id": task["id"], "status": int(is_cancelled)}), flush=True)
+for line in sys.stdin:
+    threading.Thread(target=run_task, args=(json.loads(line),)).start()
+shutdown.set()'`
+	require.Nil(t, w.runAlone("pass", textInput).Failure)
+}
+
 func TestUnflushedAnswerOfAWorkerWithAZombieArrives(t *testing.T) {
 	t.Parallel()
 	w := newFixture(t, Config{}).newWorker(Spec{Environment: []string{"START=os.fork() or os._exit(0)"}})
