@@ -1,4 +1,4 @@
-# N1031: a script's comment refuses a valid sheet
+# N1031: a script's comment refuses a valid sheet (open)
 
 **Found by** a model tester of the partial fix of [N980](n980-title-above-a-column-of-a-script.md), which caused it.
 
@@ -6,6 +6,8 @@
 
 **Cause.** Comments were searched like code.
 
-**Fix.** A refusal must also hold without the lines that start with `#` or `//`. The check still runs with them first, so a comment that names the header keeps a sheet valid. A comment after code still counts.
+**Tried and undone.** A refusal had to hold without the lines that start with `#` or `//` too. A model tester then showed that this hides a use in a here-document, such as `##gene=$gene` in a VCF header, so the header ran as a row.
+A wrong answer is worse than a refusal that names its cause, and only a parser for each language could tell the two lines apart.
+The same tester showed the reverse: a comment with the title as a variable makes the title pass for the header.
 
-**Test.** `TestTitleIsFoundThroughTheScriptsAmongTheAssets`.
+**Test.** `TestKnownBugCommentCountsAsAUseOfASheetsVariable`. `TestTitleIsFoundThroughTheScriptsAmongTheAssets` has the here-document.

@@ -20,9 +20,6 @@ const maxScriptCount, maxScriptSize = 16, 256 << 10
 // undecidedTitle is a sheet of one column, of whose first two lines the job's commands use neither as a variable.
 type undecidedTitle struct{ sheet, commands string }
 
-// commentPattern matches a whole line of comment. One after code is left, since a quoted # looks the same.
-var commentPattern = regexp.MustCompile(`(?m)^[ \t]*(#|//).*$`)
-
 // moduleSuffixes are omitted by the statement that imports a file.
 var moduleSuffixes = []string{".py", ".pm", ".rb", ".js", ".lua"}
 
@@ -66,13 +63,7 @@ func (s *Service) checkTitleInScripts(ctx context.Context, plan *jobpb.Plan, tit
 		}
 	}
 	// The variables of a row are not set for --init.
-	text := strings.Join(texts[1:], "\n")
-	_, err := table.CheckTitle(title.sheet, text)
-	if err != nil {
-		// A comment may show that the header is used, but is no use of the first row.
-		_, err = table.CheckTitle(title.sheet, commentPattern.ReplaceAllString(text, ""))
-	}
-	if err != nil {
+	if _, err := table.CheckTitle(title.sheet, strings.Join(texts[1:], "\n")); err != nil {
 		return rpc.Errorf(rpc.Invalid, "the table of tasks, %w", err)
 	}
 	return nil

@@ -16,18 +16,18 @@ func TestTitleIsFoundThroughTheScriptsAmongTheAssets(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	f.putObjects(map[string]string{
 		"tools/count.sh": `echo "$gene"`, "tools/run.sh": `bash "$(dirname "$0")/count.sh"`, "tools/empty.sh": "", "tools/row.sh": `A=1; echo "$A $gene"`,
-		"tools/note.sh": "# $A is obsolete\ntrue", "tools/usage.sh": "# needs $gene\nA=1; echo $A",
+		"tools/header.sh": "cat <<END\n##gene=$gene\nEND", "tools/usage.sh": "# needs $gene\nA=1; echo $A",
 	})
 	newSpec := func(sheet, script string) api.JobSpec {
 		spec := f.newTableSpec(sheet, mapPhase("./tools/"+script))
 		spec.Assets = []api.Asset{{URL: f.getURL("tools/")}}
 		return spec
 	}
-	for _, script := range []string{"count.sh", "run.sh"} {
+	for _, script := range []string{"count.sh", "run.sh", "header.sh"} {
 		_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: newSpec(titledSheet, script)})
 		require.ErrorContains(t, err, "gene, may be the header below the title Cohort2027")
 	}
-	for _, script := range []string{"run.sh", "empty.sh", "row.sh", "note.sh", "usage.sh"} {
+	for _, script := range []string{"run.sh", "empty.sh", "row.sh", "usage.sh"} {
 		f.runToEnd(newSpec("gene\nA\nB\n", script), api.JobSucceeded)
 	}
 }
@@ -54,4 +54,17 @@ func TestKnownBugTitleAboveAColumnThatOnlyAScriptReads(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: f.newTableSpec(titledSheet, mapPhase("count-gene"))})
 	testenv.ExpectBugIf(t, "N980", err == nil, "the title is the variable's name, and the header is a row")
+}
+
+func TestKnownBugCommentCountsAsAUseOfASheetsVariable(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"tools/valid.sh": "# $A is obsolete\ntrue", "tools/titled.sh": "# formerly $Cohort2027\necho $gene"})
+	isAccepted := func(sheet, script string) bool {
+		spec := f.newTableSpec(sheet, mapPhase("./tools/"+script))
+		spec.Assets = []api.Asset{{URL: f.getURL("tools/")}}
+		_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: spec})
+		return err == nil
+	}
+	testenv.ExpectBugIf(t, "N1031", !isAccepted("gene\nA\nB\n", "valid.sh") || isAccepted(titledSheet, "titled.sh"), "a comment has decided whether a sheet has a title")
 }
