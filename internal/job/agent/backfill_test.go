@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // addMeasuredJob adds a job of one-core tasks that has run a task before, so that a new job precedes it.
@@ -85,4 +86,18 @@ func TestDefaultJobsDoNotStarveAReservation(t *testing.T) {
 	other := f.addJob(2, &jobpb.Limits{Millicores: 1000})
 	f.admitAll()
 	require.Zero(t, other.runningCount)
+}
+
+func TestKnownBugDefaultCPUJobsStarveAMemoryReservation(t *testing.T) {
+	f := newAllocatorFixture(4)
+	limits := &jobpb.Limits{MemoryBytes: 512 << 20}
+	first, second := f.addJob(1, limits), f.addJob(1, limits)
+	f.admitAll()
+	large := f.addJob(1, &jobpb.Limits{MemoryBytes: 3800 << 20})
+	for count := 0; count < 100 && large.runningCount == 0; count++ {
+		if j := []*jobState{first, second}[count%2]; j.runningCount > 0 {
+			f.finishTask(j)
+		}
+	}
+	testenv.ExpectBugIf(t, "N1036", large.runningCount == 0, "the reservation has not started after 100 other tasks")
 }
