@@ -381,3 +381,45 @@ On a quiet host with a fast disk, a slightly earlier build ran `filter` in 1.70 
 | CPU seconds for a GB of `mobula cp`, up; down | `scripts/bench-transfers`, medians of three | **10.1; 3.8** | 11.5; 4.6 | 0.6; 0.5 times |
 | One upload, MB/s | `bench transfer`, median of three | **543** | 521 | 750 |
 | `sync` of 100,000 unchanged files, s | Alternating with `rclone sync --checksum`, which took 3.63, 3.51, 3.00 | 0.92, 1.09, **3.06** | | Half |
+
+## Version 4 on many machines
+
+476 one-core storage nodes; in each data site four metadata hosts, four gateways, a scheduler and two clients; two witnesses; all of those with four cores. There are 16 shards.
+`scripts/bench-many-nodes` runs the jobs beside 15,000 writes a second. No write failed.
+
+Their traffic passes through tunnels that use their own cores, and the host took up to half of a server's time. The write p99 without a job was 147 ms.
+The limit is the storage nodes' CPU time, spread evenly, plus 0.14 s of round trips. [The journal](where-the-time-goes.md) shows where the rest goes, and how to measure that.
+
+| Job | Seconds | Write p99, ms | Limit, s | Target, s |
+| --- | --- | --- | --- | --- |
+| `filter`, 200,000 inputs | **1.32, 1.09, 1.24** | 130, 137, 167 | 0.26 | 1.0 |
+| Version 3, alternating with it | 2.17, 1.67, 2.16 | 401, 153, 153 | | |
+| `bash` | 3.29, 2.61, 2.71 | 109, 223, 157 | 2.1 | About 4.5 |
+| `python`, after a first job of 4.8 s in a new image | **1.53, 1.65, 2.40** | 187, 94, 103 | 0.94 | About 1.2 |
+| `files` | **3.37, 3.42, 3.39** | 107, 141, 114 | 0.46 | About 1 |
+| `scan`, 1,864 inputs | 0.58, 0.50, 0.49 | 110, 141, 160 | 0.25 | About 0.8 |
+| `filter`, a million inputs | **5.0** | 164 | 0.43 | 4 |
+| `filter` while a metadata host, the scheduler and 10 storage nodes are killed | **3.5** | 919; longest **1,327** | | 2.5 |
+
+Short jobs are limited by their share of the busiest metadata host, which `--min-job-cpu-percent` sets, and next by the scheduler's 11 µs for a task. Storage nodes are 84% idle during `filter`.
+
+| Other measures | Result | Target |
+| --- | --- | --- |
+| The first job in an image of 1.14 GB, over 5,000 inputs, without writes | **24.8 s** | Twice the 7.6 s of one local unpacking |
+| Later jobs in it; on `host` | **1.33, 0.94**, 0.72 s; 0.54, 0.61, 0.76 s | 50 ms more |
+| `job cat` of 200,000 outputs of 4 KB | **20.8, 8.9, 10.4 s** | About 5.7 s, which is 80% of such a link |
+| Write p99 after all storage nodes are killed and started | Up to **824 ms** for 8 s, then 105 to 137; 168 to 272 before | 1.5 times after 5 s |
+| The last of 400 small jobs beside `filter`, on [an earlier build](large-layout.md#the-second-run) | 3.1 s | 5 s |
+
+## Version 4's sustained and peak writes
+
+`bench write --size 4096` on four-core servers with all roles, and 16 shards. The runs of ten minutes add `--delete-after 30s`, which deletes 90% of the keys.
+The host took 0 to 59% of a real server's time. [The journal](write-limits.md) has the details.
+
+| Servers | Offered PUTs a second | Confirmed | p50 / p99, ms | Version 3 | Target p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| Six machines and a witness of two cores; three clusters | 15,000 for ten minutes | 14,991 to 14,999; none refused, 4,150 unsent in one run | 60 / **390**, 61 / **626**, 65 / **228** | 13,326 at 269 / 7,545; one run | 80 |
+| 24 machines, without retries | 60,000 for 15 s | 96 to 98% | 129 / **564**, 143 / **620**, 187 / **1,533** | 135 to 144 / 581 to 986 | 100 |
+| | 90,000 | 65,000 | 321 / 1,696 | | |
+
+The memory of the six machines [levels off](sustained-writes.md#its-memory-is-bounded) below 2 GB. They are three quarters busy, and in [earlier runs](lagging-replicas.md) the rate halved for minutes once the host took 40% of one, or the witness fell behind. Give the witness four cores at this rate.

@@ -30,12 +30,25 @@ from 476 simulated nodes over such a link, and adds one suspect at a time. Simul
   [The memory budget](bugs/n832-job-cat-exhausted-gateways.md) does not bind either: a stream reserves about 150 MB, and may read ahead up to 512.
 - **The last row has the measured time.** A gateway receives each byte and sends it again, while the TCP streams crossed each machine once. Two later streams on 476 real nodes took 9.3 and 12.3 s, of which they waited
   0.1 and 0.3 s for the listing, 0.4 and 0.3 s for bytes, and **8.8 and 11.7 s in their writes to the client**. In the first the gateway received 93 and sent 94 MB/s, together about the rate of the TCP streams.
-  I had blamed [the one thread](full-layout.md) that carries those machines' packets, but networking took only half a core. So the limit is either a rate that both directions share outside the machine, or that of a single TCP stream;
-  one stream with and without traffic in the other direction would tell. I did not spread a stream over several connections or gateways, which would need a framing of the outputs in the API.
+  I had blamed [the one thread](full-layout.md) that carries those machines' packets, but networking took only half a core. The runs without Mobula below decide it.
+  I did not spread a stream over several connections or gateways, which would need a framing of the outputs in the API.
 - **The first stream opened up to 1,900 connections.** Ranges were `Bulk` calls, which rotate over four connections to each node, and a hedge opens four more to the other site. A reply of up to 64 KiB from the same site now
   uses the connection for small blobs, which a gateway that takes writes has open and warm. Reducers save the same connections. The simulation has no TLS, so that gain is not measured.
 - **All 13 batches were requested at once,** so the first arrived with the last, in a burst of 100 MB from 238 nodes. Now four arrive at a time, and one that lacks only its late replies no longer counts.
   The first byte comes after 190 ms instead of 375.
+
+| Between real machines of one site, MB/s | |
+| --- | --- |
+| One TCP stream, in writes of 1 MiB, 64 KiB and 4 KiB | 169, 149, 179 |
+| A relay of one stream | 218, 211, 182 |
+| A relay that fetches each 8 MB in 240 calls to 4 machines | 150, 178 |
+| **The same from 238 machines,** among 500; with at most 48 calls at a time | 103, 119; 129, 134 |
+| `job cat` from 3 storage nodes | 157, 156, 156 |
+| `job cat` from 238, on the machines of that relay | 113, 111, 130 |
+| Version 4, alternating with it | 46, 59, 67 |
+
+The relays are a few lines of Python. So the directions do not share a rate, which was the last wrong guess: a machine that receives from hundreds of others sends more slowly, whatever its program. Why, inside that virtual network, is not known.
+Fewer calls at a time would gain a tenth or two there, and were not built, since a stalled node would then hold a slot. On other machines the same code had 66 and 88 MB/s, without a relay beside it.
 
 With `--log-level debug` a gateway logs `stream of outputs ended`, with the three waits, the hedged bytes and the slowest node.
 

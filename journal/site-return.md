@@ -79,6 +79,19 @@ So a copy took about 300 ms. The likely cause, which was not measured, is that a
 The window is now 48 transfers for each storage node, which is 1,428 for each shard there. With one shard, 20 storage nodes and a round trip of 100 ms, that alone raises 703, 671 and 703 copies a second to 2,197, 2,292 and 1,793.
 The waiting scan also read its page every second, for a third as much credit as the transfers, and now does so every five.
 
+A second run, at 1e6385e3 with the wider window, had 522,686 copies missing among 24 million records, most of them outputs of jobs.
+
+| Phase | Seconds after `site add` |
+| --- | --- |
+| The site's replicas receive their snapshots | 0 to about 70 |
+| The shards check the records before the missing ones | 70 to 100 and later, each at its own time |
+| Transfers: 20,000 a second at best, from 114 to 121 s; 9,500 over the middle 80% | 100 to 160 |
+| Of that, the last shards alone, at 3,000 to 6,000 a second | 130 to 160 |
+| `active` | 162 |
+
+So a shard now makes up to 6,000 copies a second instead of 1,000, but **the whole was no faster, and 30,000 a second is not shown.** The shards reached their missing copies at different times, and the hosts' CPU time was not sampled.
+With so few missing copies the snapshots and the scan are two thirds of the time. A run with several million missing copies would show the rate.
+
 ## What stands in the way
 
 - Credit fills the busiest metadata host to half of its cores. At 67 µs for a change, that is about 60,000 a second on the Large layout, and less beside writes. The minimum share allows about 10,000.

@@ -6,6 +6,8 @@ On one machine the 32 cores limit every job, so only many machines show the coor
 2. How far is each from the least time that these machines could need?
 3. What gives way first with twice the writes, five times the inputs, and a larger share of the metadata hosts for jobs?
 
+[The last section](#at-1e6385e3-after-the-coordination-was-changed) has the current tables.
+
 **These are not the user's 1,200 nodes.** A request for 950 storage nodes was refused, so the layout is [that of the earlier runs](large-layout.md): 476 one-core storage nodes, and 24 four-core servers and clients, with 20 ms between the sites.
 
 ## Method
@@ -118,7 +120,7 @@ In every job but the image's the last node was a slower machine. In the slow `py
 | Later jobs in the image, alternating with `host`; 5,000 inputs, of whose outputs only the lines were counted | 1.33, 0.94, 0.72 s; 0.54, 0.61, 0.76 |
 | `job cat` of 819 MB, right after its job; later and repeated | 20.8, 8.9, 10.4 s; 8.5, 8.1, 8.3. In the latter its one gateway was 66% idle and the client 82% |
 
-## What stands in the way
+### What stood in the way
 
 `bash`, `python` and `scan` are within twice their limits. The others are not:
 
@@ -132,3 +134,71 @@ In every job but the image's the last node was a slower machine. In the slow `py
 ### Mistakes in the method
 
 A first run with the kills was not verified, because `--costs` fails when nodes are missing; it took 3.05 s. My first restart of the storage nodes did not wait for the old processes' last threads, so 289 found their data directories locked, and exited.
+
+## At 1e6385e3, after the coordination was changed
+
+The changes were [a batch of results as one row](packed-results.md), [fewer rounds for named files](files-in-one-second.md), [a scheduler that forwards its inputs undecoded](scheduler-cpu.md), [second attempts for a stalled node](stalled-nodes.md),
+[credit for bursts](credit-bursts.md), [the collector's goal](collector-cost.md) and [cheaper writes](write-cpu.md). Each of those files has what its change gained alone, on one machine or in simulation. On many machines they were measured only together, apart from
+the credit and the collector. The questions were:
+
+1. What are the tables now, and what did each command gain against version 4 on the same machines?
+2. Do the writes keep their latency beside one job, and beside jobs without a pause?
+3. What does `job cat` wait for, and how fast does a site catch up? Both depend on the number of nodes.
+
+The layout is the same. More than 500 machines had been refused the day before, and I did not ask again: no result below leaves a question that only 950 nodes answer, since the storage nodes are idle in each job that misses its limit.
+A first cluster at 263013f6, held for 17 minutes, steered the work. The second held both builds at once, with the other one idle, and each pair below ran version 4 first. Every answer was verified.
+
+| Alternating, beside 15,000 writes a second | 1e6385e3: seconds | Write p99, ms | Version 4: seconds | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| `filter`, the first right after its upload | 0.90, 1.17, 0.65, 0.64 | 138, 503, 117, 115 | 1.39, 1.15, 1.08, 1.22 | 195, 162, 157, 200 |
+| No job | | 135, 125, 160 | | 121, 128, 192 |
+| A million inputs | 2.31, 3.12, 2.46 | 103, 433, 109 | 4.43, 4.02, 4.69 | 111, 101, 108 |
+| `files` | 2.90, 2.72, 2.05 | 238, 392, 229 | 4.46, 4.06, 3.90 | 150, 2,689 with 391 errors, 625 |
+| The same bytes on stdout | 0.93, 1.04, 1.07 | 220, 182, 156 | 1.91, 1.63, 1.57 | 297, 307, 187 |
+| `job cat` of those 819 MB | 7.3, 7.4, 6.3 | | 17.9, 13.9, 12.3 | |
+| `bash` | 2.78, 2.73, 2.84, 2.78, 2.85, 2.70 | 1,712, 134, 1,086, 242, 360, 145 | 2.79, 2.77, 2.83, 2.89, 2.89, 2.80 | 158, 143, 282, 1,644, 190, 1,037 |
+| `python` in a new image of 250 MB; three jobs in a row for each build, this one first | 6.97, 2.44, 2.10 | 201, 102, 120 | 10.67, 3.34, 3.14 | 220, 162, 191 |
+
+The two highest p99 of this build beside `bash` were in one site only, whose two clients had lost 30 to 55% of their time to the hypervisor. The other site had 127 and 120 ms. I did not examine the other outliers.
+The first cluster, without version 4 beside it, had `filter` in 0.90, 0.77, 0.76 and 0.69 s, a million in 2.86 and 2.34, `files` in 4.57 and 2.82 before its own changes, and `job cat` in 12.4 and 9.4.
+
+| Three users' jobs of 200,000 inputs without a pause, for 20 s | 1e6385e3 | Version 4 |
+| --- | --- | --- |
+| Write p50, ms; without jobs it was 52 to 57 in both | 56, 58, 55 | 73, 77, 98 |
+| Write p99, ms | 179, 204, 176 | 315, 470, 561 |
+| A job of the two users who shared a scheduler, after their first, s | 2.8 to 5.3 | 1.5 to 3.7 |
+| A job of the third user, s | 2.1 to 2.8 | 1.4 to 3.4 |
+
+So the writes' p50 is within 1.05 times and their p99 within 1.35, and those jobs pay for it. Their commands were three short filters; named files and shuffles without a pause were not run.
+
+Each row below is the last job of its kind.
+
+| Job | Took, s | Limit | Listed: half; 90%; last, ms | Ran | Committed | Writes: p50; p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| `filter` | 0.64 | 0.25 | 100; 183; 186 | 283; 316; 418 | 434; 507; 510 | 55; 115 |
+| `bash` | 2.70 | 2.25 | 136; 179; 190 | 2,321; 2,376; 2,535 | 2,496; 2,571; 2,588 | 54; 145 |
+| `python` | 2.10 | 1.34 | 128; 138; 139 | 1,461; 1,709; 1,880 | 1,917; 1,941; 1,941 | 57; 120 |
+| `files` | 2.05 | 0.41 | 150; 193; 197 | 591; 733; 1,457 | 1,755; 1,823; 1,823 | 58; 229 |
+| A million | 2.46 | 0.39 | 1,806; 1,926; 1,964 | 2,092; 2,102; 2,114 | 2,201; 2,297; 2,312 | 49; 109 |
+
+| Job | Storage nodes: computing; network; disk wait; stolen; idle | Metadata hosts | The scheduler | The last node: stolen, %; its time for a task, over the first half's |
+| --- | --- | --- | --- | --- |
+| `filter` | 21; 2; 0; 3; **73** | 31; 11; 3; 7; 47 | 38; 11; 0; 1; 49 | 35; 1.7 |
+| `bash` | **82**; 2; 0; 3; 13 | 26; 10; 2; 8; 55 | 31; 19; 0; 7; 43 | 3; 1.8 |
+| `python` | **62**; 2; 0; 2; 33 | 31; 10; 2; 12; 45 | 35; 15; 0; 1; 50 | 4; 5.5, with only 38 tasks |
+| `files` | 15; 3; 1; 3; **78** | 42; 11; 2; 6; 39 | **59**; 10; 0; 4; 28 | 22; 1.9 |
+| A million | 11; 2; 0; 2; **85** | 41; 11; 2; 3; 42 | **60**; 15; 0; 5; 20 | 4; 1.1 |
+
+### What stands in the way now
+
+- **`filter` is at 2.6 times its limit, and no role is busy.** Of its 640 ms, 90% of the nodes have ended at 316. One stalled node adds 100, the last commit 90, and the final record, the barrier and the client's calls 130.
+  Beside the writes each of the four serial commits takes 50 to 60 ms instead of the limit's 25, because of the grids and cycles that keep the writes' CPU time low. With those the limit would be 0.37 s.
+- **A million is at 6.3 times, and waits for the scheduler,** which is 20% idle: 7 µs for a task on its machine. The listing is paced by it. Only several schedulers for a job would halve that, and they were not built.
+- **`files` is at 5 times.** 90% of its tasks have run after 0.73 s, and their reservations, results and links take another 1.1 s, with the scheduler 28% idle at 25 µs for a task. A design with two entries [gained at most 7%](files-in-one-second.md).
+- **`bash` and `python` are within twice their limits,** and their storage nodes are busy. This image's `python` needs more CPU time than the earlier one's, so only the same day's version 4 compares.
+- **`job cat` is at the limit of these machines.** It waits in its writes to the client, and [a relay without Mobula](reading-outputs.md#what-job-cat-waits-for-on-many-nodes) is no faster.
+
+### Mistakes in the method
+
+`scan` has no new figure: four clients did not finish compressing and uploading its 1,864 inputs within my timeout of 200 s. The first `python` run named a prefix in `/work`, which an image may not have, and the other clients waited 140 s for it.
+The failures during a job were not run again.

@@ -104,3 +104,18 @@ Shares of `perf` profiles on saturated cores, before these changes:
 
 The floor of 130 µs has no room for `net/http`, or for five replicas that each decode a write and insert its rows. Deadlines that are set only when they become earlier, pooled payloads of small copies and
 a mutation decoded into one allocation would each save about 1% of a write (estimated from these profiles).
+
+## On six real servers
+
+Three clusters of 4b12b433 and three of version 4 ran at once, each on its own six four-core servers and two-core witness: 15,000 PUTs of 4 KB a second for ten minutes, 90% deleted after 30 s. Every key was read back.
+
+| | 4b12b433 | Version 4 |
+| --- | --- | --- |
+| p50, ms | 52, 55, 52 | 53, 59, 57 |
+| p99, ms | 544, 241, 208 | 360, 263, 248 |
+| Requests that were not sent, or failed | 23,536, 0, 0 | 7,256, 11,094, 0 |
+| The servers' busy time, % | 50 to 72 | 56 to 74 |
+| Their peak memory, GB | 2.4 to 3.5 | 1.6 to 1.9 |
+
+**The tail has not improved.** The servers are about three points less busy, and the best minute of the last cluster still had a p99 of 110 ms. In the first cluster's worst minutes the hypervisor took 38 and 47% of a server for ten seconds at a time.
+The memory is that of [the collector's goal](collector-cost.md) and of the huge pages, which were not measured apart.
