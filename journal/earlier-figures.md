@@ -423,3 +423,9 @@ The host took 0 to 59% of a real server's time. [The journal](write-limits.md) h
 | | 90,000 | 65,000 | 321 / 1,696 | | |
 
 The memory of the six machines [levels off](sustained-writes.md#its-memory-is-bounded) below 2 GB. They are three quarters busy, and in [earlier runs](lagging-replicas.md) the rate halved for minutes once the host took 40% of one, or the witness fell behind. Give the witness four cores at this rate.
+
+| Version 4 | Method | Result | Target |
+| --- | --- | --- | --- |
+| 400 users submit 10 inputs each: the last job's end, at 16 shards | `bench job-burst`, without other load | 3.3, 3.7, 3.5 s | 5 s |
+| At 128 shards | | **8.3, 7.4, 5.5 s** | 5 s |
+| The p99 of GETs meanwhile, from 3 to 5 ms | At 16 shards; at 128 | **38 to 45; 223 to 342 ms** | Twice |

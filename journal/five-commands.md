@@ -95,3 +95,18 @@ The third `bash` of 10.96 s was not traced. `scan-awk` is no faster than before,
 - During `filter` and its upload the host took 4 and 2 s. One pair shows no more than a direction.
 
 A repetition should print each line at once, and give each run a `TMPDIR` that the next one empties after `dev down`.
+
+### Transfers and a burst of jobs, at dd36d955
+
+On another, quiet guest, alternating: `scripts/bench-transfers BINARY cp`, and then `bench job-burst --shards 16`. Every answer was verified. Version 4's first run was the machine's first.
+
+| | Version 4 | dd36d955 |
+| --- | --- | --- |
+| `cp` up: CPU seconds for a GB; MB/s | 11.21, 11.24, 9.96; 532, 506, 575 | 9.42, 9.07, 9.54; 544, 587, 572 |
+| `cp` down | 6.52, 3.37, 3.29; 212, 1,219, 1,296 | 3.19, 3.10, 3.30; 1,304, 1,337, 1,284 |
+| The burst's last job, s | 3.46, 2.54, 3.43 | 2.96, 2.80, 3.99 |
+| The p99 of its submissions, ms | 511, 306, 400 | 247, 221, 281 |
+| The p99 of GETs during it; before it, ms | 98, 38, 107; 3.5, 3.0, 3.8 | 50, 48, 73; 3.2, 3.6, 3.4 |
+| The vCPUs' wait for the host, s | 4, 1, 11 | 2, 11, 17 |
+
+Only the upload's CPU time and the submissions lie outside version 4's range in all three runs.
