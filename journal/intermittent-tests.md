@@ -200,3 +200,8 @@ Neither log was kept, so these are causes that reproduce a failure, not proof th
 | The same | Seven clusters and four simulations on four cores: 4 of 14 failed | The job took over 2 minutes. Its tasks were starved: even killed ones needed over 2 s to exit | None, as for K40. The failure now prints the job's last status |
 
 `simulate` and `mutants` also ran `TestLargeJob` in each process. On busy cores that took half of a mutant's 40 s, and hid a detection. They now run only the seeds.
+
+## An attempt after the caller had gone
+
+`TestEarlyHedgeTriesOneOtherReplicaDuringWaitForCredit` failed 35 of 300 runs, in simulated time. The end of a request's context fails its first attempt, and that failure makes the next one due at once.
+Go's `select` chooses among ready cases at random, so one time in eight the router started an attempt that nobody waited for. The fault was the router's, which now checks the context first.

@@ -232,6 +232,9 @@ func routeFallback[Response any](ctx context.Context, router *Router, group Grou
 			cause = chooseError(cause, result.err)
 			next.Reset(plan.recordFailure(result.replica, rpc.GetCode(result.err)))
 		case <-next.C:
+			if ctx.Err() != nil {
+				continue // The end of ctx has failed the last attempt, and select may choose either.
+			}
 			replica, delay := plan.chooseAttempt()
 			if next.Reset(delay); replica == 0 {
 				continue
