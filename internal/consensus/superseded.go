@@ -3,6 +3,8 @@ package consensus
 // A superseded replica restarts empty before it has a copy of the new epoch, whose only member may be lost meanwhile.
 // So ResetGroup keeps the end of its log with its database. Until the replica's own log is as current, inspections report
 // that state, and a further forced recovery can promote it. It never takes part in Raft in any other way.
+//
+// A rollback discards the earlier states on purpose, so no log is kept for one. Only a promotion's announcement tells them apart.
 
 import (
 	"context"
@@ -18,6 +20,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/durable"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -65,13 +68,20 @@ func (r *replica) encodeSupersededLog() ([]byte, error) {
 // keepSupersededState moves the directory of a stopped group to group-N.superseded-TIME, unless the replica is empty.
 func (h *Host) keepSupersededState(g *Group) error {
 	var content []byte
-	isEmpty := false
+	isEmpty, mayBeRollback := false, false
 	err := h.runOnLoop(context.Background(), func(done chan<- error) {
 		var err error
-		content, err = g.replica.encodeSupersededLog()
+		// Before format version 5, a rollback is announced too.
+		mayBeRollback = g.replica.promotedLog == nil && (!g.replica.isAwaitingPromotion() || format.GetActive() < format.Version5)
+		if !mayBeRollback {
+			content, err = g.replica.encodeSupersededLog()
+		}
 		isEmpty = g.store.appliedIndex.Load() <= initialEntry.index && (content == nil || g.replica.log.getLastID() == initialEntry)
 		done <- err
 	})
+	if err == nil && mayBeRollback {
+		err = h.deleteSupersededLogs(g.config.ID)
+	}
 	if err != nil || isEmpty {
 		return err
 	}
@@ -157,11 +167,11 @@ func (g *Group) loadSupersededState() error {
 	return errors.Join(durable.SyncDirectory(h.config.FS, h.config.Directory), h.config.FS.RemoveAll(g.store.getPath(supersededLogFile)))
 }
 
-// deleteSupersededLogs keeps a later replica of the group on this host from reporting the states of a removed one.
+// deleteSupersededLogs keeps a later replica of the group on this host from reporting the states of a removed or rolled-back one.
 func (h *Host) deleteSupersededLogs(id GroupID) error {
 	paths, err := h.listSupersededDirectories(h.getGroupDirectory(id) + supersededSuffix)
 	for _, path := range paths {
-		err = errors.Join(err, h.config.FS.RemoveAll(h.config.FS.PathJoin(path, supersededLogFile)))
+		err = errors.Join(err, h.config.FS.RemoveAll(h.config.FS.PathJoin(path, supersededLogFile)), durable.SyncDirectory(h.config.FS, path))
 	}
 	return err
 }

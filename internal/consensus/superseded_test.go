@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func (c *testCluster) inspectGroup(name string) Inspection {
@@ -21,6 +22,10 @@ func (c *testCluster) inspectGroup(name string) Inspection {
 // losePromotedNode leaves east-2 as the only running replica, reset before it has received anything of the new epoch.
 // It returns the count of "key".
 func (c *testCluster) losePromotedNode() (confirmedCount uint64) {
+	return c.loseFirstNodeOfEpoch(func() { c.announcePromotion("east-1", "east-2") })
+}
+
+func (c *testCluster) loseFirstNodeOfEpoch(suspendReplicas func()) (confirmedCount uint64) {
 	c.waitForPreferredLeader(fiveVoters...)
 	c.writeRows("east-1", "row", 40, 4<<10)
 	c.write("east-1", "key", AllSites)
@@ -32,7 +37,7 @@ func (c *testCluster) losePromotedNode() (confirmedCount uint64) {
 	c.crash("west-1", "west-2", "witness-1")
 	c.start("east-1")
 	c.setReplicas("east-1", "east-2")
-	c.announcePromotion("east-1", "east-2")
+	suspendReplicas()
 	require.NoError(c.t, c.nodes["east-1"].host.PromoteReplica(c.t.Context(), testGroup, 0))
 	c.resetReplica("east-1")
 	c.waitUntil("east-2 is superseded", func() bool { return errors.Is(partner.getStatus().Failure, ErrResetRequired) })
@@ -128,6 +133,26 @@ func TestUnusableSupersededStateIsNotReported(t *testing.T) {
 			require.Equal(t, initialEntry.index, c.inspectGroup("east-2").LastIndex)
 		})
 	}
+}
+
+// A rollback begins its epoch without an announcement.
+func TestStateBeforeARollbackIsNotReported(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.loseFirstNodeOfEpoch(func() { c.suspend("east-1") })
+	c.resetReplica("east-2")
+	require.Equal(t, initialEntry.index, c.inspectGroup("east-2").LastIndex)
+}
+
+func TestKnownBugUnannouncedPromotionEmptiesThePartner(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	c.loseFirstNodeOfEpoch(func() { c.suspend("east-1") })
+	expectedIndex := c.inspectGroup("east-2").LastIndex
+	c.resetReplica("east-2")
+	var violation error
+	if index := c.inspectGroup("east-2").LastIndex; index < expectedIndex {
+		violation = fmt.Errorf("the only surviving replica offers index %d, expected %d", index, expectedIndex)
+	}
+	testenv.ExpectBug(t, "N1029", violation)
 }
 
 func TestAbandonedLineageIsNotReported(t *testing.T) {

@@ -32,3 +32,6 @@ generation may have the higher term, and would have outranked every later entry.
 **Result.** The tester's case, followed by the command with `--accept-data-loss`: 35 of 48 objects gave 503 before, and none after. All 48 were also readable if the node stayed down, and with `admin restore --yes --force`. One run each.
 
 **Tests.** `TestSupersededStateSurvivesTheLossOfThePromotedNode`, `TestPromotionOfASupersededStateSurvivesCrashes`, `TestUnusableSupersededStateIsNotReported` and `TestAbandonedLineageIsNotReported`.
+
+**Still open in part.** The first version also kept the state that a rollback had discarded: [N1050](n1050-restore-undid-a-rollback.md). A log is now kept only after an announcement, and in format version 5.
+So a replica that missed the announcement still needs the manual steps. `TestKnownBugUnannouncedPromotionEmptiesThePartner` shows that.
