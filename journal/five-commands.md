@@ -110,3 +110,19 @@ On another, quiet guest, alternating: `scripts/bench-transfers BINARY cp`, and t
 | The vCPUs' wait for the host, s | 4, 1, 11 | 2, 11, 17 |
 
 Only the upload's CPU time and the submissions lie outside version 4's range in all three runs.
+
+## At 9eda9c29, alternating with version 4
+
+The repetition left out `python` and the baselines, and each run was complete. Version 4 ran first in each pair. Cells have seconds and the writes' p99 in ms.
+
+| Run | Build | The vCPUs' wait for the host, s | `filter` | `bash` | `files` | On stdout | `scan` | Again | `scan-awk` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Version 4 | 50 | 2.48; 60 | 5.80; 55 | 1.72; 200 | 1.10; 103 | 3.55; 83 | 0.56; 55 | 3.82; 44 |
+| 2 | 9eda9c29 | 23 | 1.83; 44 | 5.11; 39 | 0.89; 71 | 0.70; 85 | 1.21; 76 | 0.58; 52 | 3.68; 55 |
+| 3 | Version 4 | 25 | 2.14; 76 | 5.76; 70 | 1.02; 81 | 0.76; 62 | 1.04; 43 | 0.56; 50 | 3.82; 40 |
+| 4 | 9eda9c29 | 16 | 1.65; 46 | 4.94; 38 | 0.88; 95 | 0.69; 80 | 1.61; 82 | 0.63; 48 | 3.20; 40 |
+| 5 | Version 4 | 8 | 1.83; 48 | 4.58; 36 | 1.03; 64 | 0.71; 75 | 0.92; 41 | 0.57; 46 | 3.28; 37 |
+| 6 | 9eda9c29 | 3 | 1.55; 48 | 4.54; 33 | 0.86; 91 | 0.67; 87 | 1.01; 42 | 0.56; 47 | 3.16; 40 |
+
+The host grew quieter throughout, which favors the second build of each pair. `filter` and `files` gained about a sixth even in the last pair. The gains of `bash` and `scan-awk` are within version 4's range.
+**Two figures may have become worse:** the first `scan`, in the last two pairs, and the writes' p99 beside `files` in the same two. Neither was examined.

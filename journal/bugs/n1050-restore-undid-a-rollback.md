@@ -17,4 +17,4 @@ and exited with 0: the undone writes were back, and the recovered objects gone.
 
 **Cost.** N1029 stays open for a replica that has missed the announcement.
 
-**Test.** `TestStateBeforeARollbackIsNotReported`, which begins an epoch without an announcement. A real rollback was run only by the tester's script.
+**Test.** `TestStateBeforeARollbackIsNotReported`, which begins an epoch without an announcement. A real rollback was run only by the tester's script: after the fix it passed twice, missed its window once, and twice met its time limit while the control group had no leader, as in [N1051](n1051-rollback-leaves-a-group-without-a-leader.md).
