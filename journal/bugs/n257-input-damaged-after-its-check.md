@@ -22,6 +22,7 @@ The task and the verification read one page cache, so a disk's transient fault i
 | A checksum in the runner's streams | Gzip has its own there. It would add only a plain `grep`, `wc` or digest |
 | fs-verity, dm-verity or FUSE | They check each read, but need a feature of the file system or root, or pass every byte through the node |
 
-`TestKnownBugTransientDamageOfAnInputPasses` shows the case.
+`TestKnownBugTransientDamageOfAnInputPasses` shows the case. It once failed in CI because the bug did not show: the node's first scrub, which begins a second after its start, had corrected the damage before the task read it.
+A pause of 5 s after the damage gave that failure in 3 of 3 runs, and none with maintenance disabled, as the test now has it.
 
 **Test.** `TestCopyThatIsDamagedDuringItsTaskGivesNoWrongAnswer`.

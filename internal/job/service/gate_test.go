@@ -30,10 +30,13 @@ func createToolDirectory(t *testing.T) string {
 
 func newGatedFixture(t *testing.T) gatedFixture { return newGatedFixtureWithNodes(t, 1) }
 
-func newGatedFixtureWithNodes(t *testing.T, nodesPerSite int) gatedFixture {
+func newGatedFixtureWithNodes(t *testing.T, nodesPerSite int, options ...func(*node.Config)) gatedFixture {
 	directory := createToolDirectory(t)
 	running := nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: nodesPerSite, Configure: func(config *node.Config) {
 		config.TaskSlots, config.ToolDirectories = 2, []string{directory}
+		for _, apply := range options {
+			apply(config)
+		}
 	}})
 	path := filepath.Join(directory, "open")
 	return gatedFixture{newFixture(t, running), path, "until [ -e " + path + " ]; do sleep 0.1; done"}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
@@ -39,7 +40,8 @@ func TestWorkerThatHasReadADamagedCopyServesNoOtherAttempt(t *testing.T) {
 
 func TestKnownBugTransientDamageOfAnInputPasses(t *testing.T) {
 	t.Parallel()
-	f := newGatedFixture(t)
+	// The first scrub begins a second after the start, and would correct the damage if it came before the task's read.
+	f := newGatedFixtureWithNodes(t, 1, func(config *node.Config) { config.Maintenance.Disabled = true })
 	stored := f.putLinesInEast()
 	// Only the first eight files, starting with the largest, have a verification beside the command, whose timing would matter.
 	for _, suffix := range strings.Split("012345678", "") {
