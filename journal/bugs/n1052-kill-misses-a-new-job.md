@@ -9,8 +9,22 @@
 | With `kill -9` | 0 of 4,670 | 0 of 1,823 |
 | Outside a subshell | 0 of 6,697 | 0 of 3,416 |
 
-**Cause,** by reading. `_mb_enter` gives each subshell an EXIT trap, so bash catches SIGTERM there. A forked job keeps that handler until it executes its program. The handler only sets a flag, which `execve` discards.
+**Cause.** `_mb_enter` gives each subshell an EXIT trap, so bash catches SIGTERM there. A forked job inherits that handler, which only sets a flag.
+Signals injected at each system call of the job, with bash 5.2, showed two faults:
 
-**Open.** No fix has been tried. The trap could be removed around the fork of a killable job, or the tracer could report what the trap does.
+- From its last test of the flag until it has reset the handler, about a dozen calls, the signal is lost at `execve`. Plain bash with an EXIT trap lost 8 of 2,000 there.
+- Before that, the job runs its parent's EXIT trap. With a non-zero `$?`, as after a grep without a match, `_mb_abort` then failed the task.
 
-**Test.** `TestKnownBugKillInASubshellMissesANewJob` repeats the race until it shows. The case that hung now waits for its job's program before the kill, so it no longer covers this window.
+**Fix.** A killable job's first redirection is `2>&2$()`. Bash expands it after the reset, and tests the flag there, without a fork. That also covers the command's own EXIT trap. `_mb_abort` acts only in the process that set it.
+
+| Option | Why not |
+| --- | --- |
+| No trap: the tracer judges a subshell's status (not built) | It would need new records for `set +e`, `local -` and a final SIGPIPE, and a user's trap that ends in `exit 0` would hide a failure. Each gap is a wrong answer |
+| `trap - EXIT` around the fork (not built) | Bash keeps the handlers. `trap : TERM; trap - TERM` removes them, but for good, so a later EXIT trap would not run at a signal |
+| The tracer sends the signal again (not built) | It cannot tell a lost signal from one that an imported function has handled |
+| `2>&2`, `2>&$((2))`, `9</dev/null`, `9<<<a` | Bash does not test the flag in these |
+| `2>&{2..2}`, a glob, `$(:)` | They work, but not under `set +B` or `set -f`, or cost a fork |
+
+**Cost.** `jobs` in a subshell or function shows the redirection. In a main shell that calls `jobs` it is left out, so a trap there has plain bash's race. Bash 5.0 and 5.1 were not tried.
+
+**Test.** `TestSignalEndsANewJobAtEachSystemCall` sends the signal at each stop of the job in turn. The tests' fixture now kills the whole process group at its timeout, so no surviving job can hang a run.

@@ -17,6 +17,8 @@
 Refusing every ERR trap would stop the many commands whose trap only cleans up under `set -e`. Hiding the checks from it is not possible: the only syntax for that also disables
 the trap and `set -e` inside the stage; see [N183](n183-checks-ran-the-err-trap.md).
 
+The first test of an action refused harmless ones: a function that exits or only prints to stderr, a group, and `echo ... >&2 && exit 1`. It now follows those.
+
 **Still open.** `declare -f` prints the checks, and must stay allowed for `bash -c "$(declare -f f); f"`. `$LINENO` in a substitution mostly goes into a message. The last two forms above are as they were.
 
 **Tests.** `TestCommandThatTheChecksWouldChangeIsRefused`, `TestKnownBugIntrospectionSeesTheChecks`.

@@ -59,6 +59,27 @@ func formatCoreRange(lastID int) string {
 	return strings.TrimSuffix(fmt.Sprint("0-", lastID), "-0") + "\n"
 }
 
+// formatCoreMask returns a range of IDs as the kernel prints a bitmap: in groups of 32 bits, the highest first.
+func formatCoreMask(firstID, lastID int) string {
+	groups := make([]string, lastID/32+1)
+	for index := range groups {
+		lowestID := 32 * index
+		bits := uint32(math.MaxUint32) >> max(0, lowestID+31-lastID) & (math.MaxUint32 << max(0, firstID-lowestID))
+		groups[len(groups)-1-index] = fmt.Sprintf("%08x", bits)
+	}
+	return strings.Join(groups, ",") + "\n"
+}
+
+// describeTopology returns the files in a core's topology directory, without which hwloc and lscpu find no core.
+// They agree with formatCPUInfo.
+func describeTopology(core, coreCount int) map[string]string {
+	return map[string]string{
+		"core_id": fmt.Sprintln(core), "physical_package_id": "0\n",
+		"thread_siblings": formatCoreMask(core, core), "thread_siblings_list": fmt.Sprintln(core),
+		"core_siblings": formatCoreMask(0, coreCount-1), "core_siblings_list": formatCoreRange(coreCount - 1),
+	}
+}
+
 // mountCoreFiles follows enterRoot.
 func mountCoreFiles(setup *sandboxpb.Setup) error {
 	coreCount, b := getCoreCount(setup.CpuLimit), &rootBuilder{}
@@ -68,7 +89,9 @@ func mountCoreFiles(setup *sandboxpb.Setup) error {
 	// Allocators index arrays of this length by the ID of the core that they run on, which is the machine's.
 	b.addFile(generatedPath+sysCPUPath+"/possible", formatCoreRange(max(coreCount-1, int(setup.MaxCoreId))))
 	for core := range coreCount {
-		b.addDirectory(fmt.Sprint(generatedPath, sysCPUPath, "/cpu", core))
+		for name, content := range describeTopology(core, coreCount) {
+			b.addFile(fmt.Sprint(generatedPath, sysCPUPath, "/cpu", core, "/topology/", name), content)
+		}
 	}
 	b.addBind(generatedPath+"/cpuinfo", "/proc/cpuinfo", readOnlyAttributes)
 	b.addBind(generatedPath+"/sys", "/sys", readOnlyAttributes)

@@ -165,6 +165,25 @@ func TestCommandThatTestsTheDamageKeepsItsOutcome(t *testing.T) {
 	}
 }
 
+func TestZstdProvesItsPatchIntact(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{}).newSandbox(Spec{})
+	s.requirePrograms("zstd")
+	const reference = "seq 5000 >old; "
+	patch := s.generateData(reference+"sed 1d old >new; zstd -q -c --patch-from old new", nil)
+	for _, command := range []string{
+		"zstd -d --patch-from old /input/a.zst -o new; wc -l <new", "zstd -df --patch-from=old /input/a.zst -o new; wc -l <new",
+		"zstd -d --patch-from=old | wc -l", "cat | unzstd -c -D old | wc -l", "sh -c 'zstd -dc --patch-from old /input/a.zst | wc -l'",
+	} {
+		s.requireTaskOutput(newNamedTask(reference+command, "a.zst", patch), "4999\n")
+	}
+	withGarbage := append(slices.Clone(patch), "other data"...)
+	for _, command := range []string{"zstd -dcf --patch-from old", "zstdcat --patch-from old", "sh -c 'zstd -d --patch-from old | wc -l'"} {
+		_, failure := s.runTask(newNamedTask(reference+command, "a.zst", withGarbage))
+		require.NotNil(t, failure, command)
+	}
+}
+
 func TestUnrelatedTestHidesNoDamage(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})

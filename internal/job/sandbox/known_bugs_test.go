@@ -31,15 +31,6 @@ func (s testSandbox) runSuspendedTask(command string, whileSuspended func()) (ou
 	return stdout.String(), err
 }
 
-// hwloc, and so Open MPI's mpirun, finds no core without these directories.
-func TestKnownBugCoresHaveNoTopology(t *testing.T) {
-	t.Parallel()
-	s := newFixture(t, Config{}).newSandbox(Spec{Limits: Limits{CPU: 2}})
-	output, failure := s.runTask(newTask("cd "+sysCPUPath+"/cpu1; if [ -d topology ]; then echo present; else echo absent; fi", nil))
-	require.Nil(t, failure)
-	testenv.ExpectBugIf(t, "N850", output == "absent\n", "%s/cpu1/topology does not exist", sysCPUPath)
-}
-
 func TestKnownBugAnotherJobShrinksATasksPipes(t *testing.T) {
 	if rerunAsExclusiveUser(t, ordinaryUserID+1) {
 		return

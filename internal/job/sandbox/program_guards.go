@@ -1,7 +1,7 @@
 package sandbox
 
-// A guard is a script in place of a program of an image that would give a wrong answer. It ends with SIGSYS, which fails
-// the task even if the command tests or ignores its status.
+// A guard is a script in place of a program of an image that would give a wrong answer. Its record and its SIGSYS fail
+// the task even if the command tests or ignores its status, or ignores that signal.
 
 import (
 	"io/fs"
@@ -14,6 +14,7 @@ import (
 	securejoin "github.com/cyphar/filepath-securejoin"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
+	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 )
 
 const (
@@ -24,11 +25,13 @@ const (
 	mawkGuard = `#!/bin/sh
 [ "$ALLOW_MAWK" = 1 ] && exec ` + overridePath + `/mawk "$@"
 echo "awk: the image's awk is a mawk that prints 3000000001 as 3e+09; install gawk, or give --env ALLOW_MAWK=1 if all integers stay below 2^31" >&2
-kill -SYS $$
-`
+` + guardEnd
 	brokenLinkGuard = `#!/bin/sh
 echo "$0 is a link to a file that tasks do not see on this node; replace it with a copy, and add the image again" >&2
+` + guardEnd
+	guardEnd = `printf 'refused %s 0 0 0 %s\0' $$ "${0##*/}" >>` + taskenv.ReportPath + `
 kill -SYS $$
+exit 1
 `
 )
 

@@ -29,7 +29,7 @@ func TestInexactMawkOfAnImageFailsOnlyTheTasksThatStartAwk(t *testing.T) {
 			script := fmt.Sprintf(`printf '#!/bin/sh\necho ran; exit\n\0%%s\0%s' %s >usr/bin/mawk; chmod +x usr/bin/mawk; ln -s mawk usr/bin/nawk; %s`, mawkCopyright, version, installation)
 			s := f.newSandbox(Spec{Root: Root{Directory: f.createImage("bash sh", script)}})
 			s.requireOutput("mawk; ALLOW_MAWK=1 awk", "ran\nran\n")
-			for _, command := range []string{"awk", "/usr/bin/awk", "sh -c 'awk; true'", "nawk", "if awk; then :; fi", "awk || true", "set +e; awk; true"} {
+			for _, command := range []string{"awk", "/usr/bin/awk", "sh -c 'awk; true'", "nawk", "if awk; then :; fi", "awk || true", "set +e; awk; true", "trap '' SYS; awk || true", `sh -c "trap '' SYS; awk; true"`} {
 				if isExact {
 					s.requireOutput(command, "ran\n")
 				} else {

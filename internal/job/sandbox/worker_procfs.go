@@ -3,6 +3,7 @@ package sandbox
 import (
 	"bytes"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -56,7 +57,7 @@ type stallDetector struct {
 type blockedCalls struct {
 	// stdinReads has the threads that read stdin, and all has those that cannot wake by themselves too.
 	stdinReads, all string
-	// hasTimer is set if a thread is in any other call.
+	// hasTimer is set if a thread is in any other call, or waits for stdin among other events.
 	hasTimer, hasRunningThread bool
 	cpuTime                    time.Duration
 }
@@ -110,7 +111,11 @@ func listBlockedCalls(stdinName string) (calls blockedCalls) {
 			case number == unix.SYS_WAIT4, number == unix.SYS_WAITID:
 			case number == unix.SYS_FUTEX && fields[timeoutField] == "0x0":
 			default:
-				calls.hasTimer = true
+				// An event loop also wakes for its timers, so its context switches show no progress.
+				isStdin := func(descriptor int) bool { return readDescriptorName(pid, descriptor) == stdinName }
+				if calls.hasTimer = true; slices.ContainsFunc(listAwaitedDescriptors(pid, number, fields[1:]), isStdin) {
+					calls.stdinReads += thread + " waits "
+				}
 				continue
 			}
 			call += strconv.FormatInt(parseField(buffer.read(directory+thread+"/status"), "\nvoluntary_ctxt_switches:"), 10)

@@ -5,9 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestUnflushedAnswerOfAWorkerWithATimerArrives(t *testing.T) {
@@ -60,19 +57,46 @@ func TestUnflushedAnswerOfAWorkerWithAZombieArrives(t *testing.T) {
 	require.Contains(t, string(result.Stderr), unflushedAnswerNote)
 }
 
-func TestKnownBugUnflushedAnswerOfAnEventLoopNeverArrives(t *testing.T) {
+func TestUnflushedAnswerOfAnEventLoopArrives(t *testing.T) {
 	t.Parallel()
-	w := newFixture(t, Config{}).newWorker(Spec{Limits: Limits{Timeout: 3 * minIdleDuration}})
+	// The timeout wakes each loop far more often than minIdleDuration.
+	for _, selector := range []string{"EpollSelector", "PollSelector", "SelectSelector"} {
+		t.Run(selector, func(t *testing.T) {
+			t.Parallel()
+			w := newFixture(t, Config{}).newWorker(Spec{})
+			w.command = `python3 -c '
+import json, os, selectors, sys
+selector = selectors.` + selector + `()
+selector.register(os.pipe()[0], selectors.EVENT_READ)
+selector.register(os.dup2(0, 70), selectors.EVENT_READ)
+while True:
+    if selector.select(1):
+        task = json.loads(sys.stdin.readline() or sys.exit())
+        open(task["output_file"], "w").close()
+        print(json.dumps({"id": task["id"], "status": 0}))'`
+			result := w.runAlone("pass", textInput)
+			require.Nil(t, result.Failure)
+			require.Contains(t, string(result.Stderr), unflushedAnswerNote)
+		})
+	}
+}
+
+func TestTaskThatSleepsInTheEventLoopOfStdinSucceeds(t *testing.T) {
+	t.Parallel()
+	w := newFixture(t, Config{}).newWorker(Spec{})
 	w.command = `python3 -c '
-import json, select, sys
-poller = select.epoll()
-poller.register(0, select.EPOLLIN)
-while poller.poll() and (line := sys.stdin.readline()):
-    task = json.loads(line)
+import asyncio, json, sys
+async def run_task(task):
+    await asyncio.sleep(8)
     open(task["output_file"], "w").close()
-    print(json.dumps({"id": task["id"], "status": 0}))'`
-	failure := w.runAlone("pass", textInput).Failure
-	testenv.ExpectBugIf(t, "N1035", failure != nil && failure.Code == api.Timeout, "the task has waited for its timeout")
+    print(json.dumps({"id": task["id"], "status": 0}), flush=True)
+async def main():
+    reader = asyncio.StreamReader()
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(reader), sys.stdin)
+    while line := await reader.readline():
+        running = asyncio.create_task(run_task(json.loads(line)))
+asyncio.run(main())'`
+	require.Nil(t, w.runAlone("pass", textInput).Failure)
 }
 
 func TestWorkerWithATimerIsStalledOnlyWhileItIsIdle(t *testing.T) {

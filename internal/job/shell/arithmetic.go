@@ -21,16 +21,15 @@ var arithmeticComparisons = []syntax.BinTestOperator{syntax.TsEql, syntax.TsNeq,
 // addArithmetic checks the expressions of the stage's own command, around the text that addContents inserts.
 func (b *scriptBuilder) addArithmetic(stage *syntax.Stmt, at position, addContents func()) {
 	expressions := listArithmetic(stage)
-	clause, isLet := stage.Cmd.(*syntax.LetClause)
-	if at.tested == alwaysTested || len(expressions) == 0 && (!isLet || hasCompoundAssignment(clause)) {
+	isLet := len(expressions) == 0 && b.planStage(stage).mayHideArithmeticError
+	if at.tested == alwaysTested || len(expressions) == 0 && !isLet {
 		addContents()
 		return
 	}
 	start, end := stage.Cmd.Pos().Offset(), stage.Cmd.End().Offset()
 	siteIndex := b.addSite(siteStage{name: "arithmetic", start: start, end: end})
 	if isLet {
-		b.insert(start, "_mb_")
-		b.insert(start+uint(len("let")), fmt.Sprintf(" %d %s %s", siteIndex, at.tested, formatLetParameters(clause, b.source[start:end])))
+		b.replaceLet(stage, fmt.Sprintf(" %d %s ", siteIndex, at.tested))
 		addContents()
 		return
 	}
@@ -58,6 +57,36 @@ func (b *scriptBuilder) addArithmetic(stage *syntax.Stmt, at position, addConten
 		}
 		addContents()
 	})
+}
+
+// replaceLet makes a stage that runs the builtin let call _mb_let, with siteArguments as SITE and TESTED.
+func (b *scriptBuilder) replaceLet(stage *syntax.Stmt, siteArguments string) {
+	if call, isCall := stage.Cmd.(*syntax.CallExpr); isCall {
+		b.insert(call.Args[0].Pos().Offset(), "_mb_let"+siteArguments+`"$#" "$@" `)
+		for _, name := range call.Args[:len(call.Args)-len(b.listBuiltinWords(call))+1] {
+			b.wrap(name.Pos().Offset(), name.End().Offset(), "${_mb_unset+", "}", func() {})
+		}
+		return
+	}
+	clause := stage.Cmd.(*syntax.LetClause)
+	b.insert(clause.Pos().Offset(), "_mb_")
+	b.insert(clause.Pos().Offset()+uint(len("let")), siteArguments+formatLetParameters(clause, GetSource(b.source, clause)))
+	// Bash parses NAME=(...) as one word only after the word let, so each operator and space in it gets a backslash.
+	for _, group := range findNodes[*syntax.ParenArithm](&syntax.Stmt{Cmd: clause}) {
+		offset := group.Pos().Offset()
+		escapeUpTo := func(end uint) {
+			for ; offset < end; offset++ {
+				if b.source[offset] != '\\' && b.source[offset-1] != '\\' {
+					b.insertExactly(offset, `\`)
+				}
+			}
+		}
+		for _, operand := range findNodes[*syntax.Word](&syntax.Stmt{Cmd: &syntax.ArithmCmd{X: group}}) {
+			escapeUpTo(operand.Pos().Offset())
+			offset = operand.End().Offset()
+		}
+		escapeUpTo(group.End().Offset())
+	}
 }
 
 // deferredParameterPattern matches a positional or indirect parameter in single quotes or after a backslash.
@@ -125,9 +154,4 @@ func mayExpandToNothing(expression syntax.Node) bool {
 		return true
 	}
 	return false
-}
-
-// hasCompoundAssignment reports whether an argument may have the form NAME=(...), which bash parses only after the word let.
-func hasCompoundAssignment(clause *syntax.LetClause) bool {
-	return len(findNodes[*syntax.ParenArithm](&syntax.Stmt{Cmd: clause})) > 0
 }

@@ -135,6 +135,9 @@ func (c *Checker) AddExit(pid int, status unix.WaitStatus) {
 		return
 	}
 	delete(c.processes, pid)
+	if status == 0 && process.decompressor.decodesWithReference() {
+		process.hasVerifiedPatch, c.hasTestedFailure = true, true
+	}
 	process.decompressor.close()
 	process.decompressor = nil
 	process.setStatus(taskenv.GetStatus(status))
@@ -186,6 +189,7 @@ func (c *Checker) checkJob(pid int, job *Process) {
 // AddRecord takes a record from taskenv.ReportPath, which the task controls. It has the form KIND PID SITE INDEX STATUS NAME, where PID is the writer's:
 //
 //	failed     the stage INDEX of SITE has not passed
+//	refused    the writer replaces the program NAME, and may have inherited an ignored or blocked refusalSignal
 //	finished   the main shell has reached its end, so its STATUS has been checked
 //	entered    the writer is a subshell of the command
 //	started    the writer is about to run a pipeline for which it may write tested or discarded
@@ -211,6 +215,8 @@ func (c *Checker) AddRecord(record string) {
 	switch name, stages := fields[5], c.command.sites[siteIndex]; kind {
 	case "failed":
 		c.addFailedStage(stages, index, status, name)
+	case "refused":
+		c.failure = cmp.Or(c.failure, &StageFailure{Program: name, StageCount: 1, Status: taskenv.SignalStatusBase + int(refusalSignal), HasCrashed: true})
 	case "finished":
 		c.finalStatus = status
 	case "entered":

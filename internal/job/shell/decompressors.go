@@ -49,6 +49,8 @@ var (
 	decodeOptionPattern    = regexp.MustCompile(`^(-[a-zA-Z]*d.*|--dec.*|--unc.*)$`)
 	forceOptionPattern     = regexp.MustCompile(`^(-[a-z]*f[a-z]*|--force)$`)
 	recursiveOptionPattern = regexp.MustCompile(`^(-[a-z]*r[a-z]*|--recursive)$`)
+	// referenceOptionPattern matches the options with which zstd decodes against another file.
+	referenceOptionPattern = regexp.MustCompile(`^(--patch-from(=.*)?|-[a-z]*D)$`)
 	// nonOperandPattern matches an option, and a number, which is the value of one such as -p.
 	nonOperandPattern = regexp.MustCompile(`^(-.|[0-9]+$)`)
 )
@@ -160,9 +162,22 @@ func (d *decompressorCall) decodes() bool {
 		d.hasOption(decodeOptionPattern) || slices.ContainsFunc(d.arguments, isTestOption) || slices.ContainsFunc(d.arguments, isLZ4File)
 }
 
+func (d *decompressorCall) writesStdout() bool {
+	return strings.Contains(d.name, "cat") || d.hasOption(stdoutOptionPattern)
+}
+
 func (d *decompressorCall) onlyChecks() bool {
-	writesStdout := strings.Contains(d.name, "cat") || d.hasOption(stdoutOptionPattern)
-	return slices.ContainsFunc(d.arguments, isTestOption) || writesStdout && d.discardsStdout
+	return slices.ContainsFunc(d.arguments, isTestOption) || d.writesStdout() && d.discardsStdout
+}
+
+// decodesWithReference reports whether status 0 of the call proves a zstd patch intact, which looks corrupt without its reference.
+// It accepts nil. zstdcat and zstd -f copy data that they cannot decode, so those prove nothing.
+func (d *decompressorCall) decodesWithReference() bool {
+	if d == nil || !slices.Contains(d.formats, inputcheck.Zstd) || !d.hasOption(referenceOptionPattern) {
+		return false
+	}
+	mayCopy := d.hasOption(forceOptionPattern) && !slices.Contains(d.arguments, "-o")
+	return !mayCopy && !strings.Contains(d.name, "cat") && !slices.Contains(d.arguments, "--pass-through")
 }
 
 func (c *codec) isPromisedBy(name string) bool { return slices.Contains(c.suffixes, path.Ext(name)) }

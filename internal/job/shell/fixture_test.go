@@ -82,7 +82,8 @@ func runObserved(t *testing.T, arguments []string, input testInput, checker *Che
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir, command.Env = directory, []string{"PATH=" + os.Getenv("PATH"), "LC_ALL=C", "F=.input.gz", "SHELL=bash"}
 	command.Stdin, command.Stdout, command.Stderr = stdin, &stdout, &stderr
-	command.WaitDelay = time.Minute
+	command.WaitDelay, command.SysProcAttr = time.Minute, &unix.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return unix.Kill(-command.Process.Pid, unix.SIGKILL) } // traceBash also waits for background jobs.
 	// The thread waits only for its own children and tracees, so no other goroutine may have started one on it.
 	runOnNewThread(func() {
 		if err = command.Start(); err == nil && checker != nil {

@@ -39,6 +39,8 @@ var (
 	negationErrorPattern  = regexp.MustCompile("cannot negate|`!` can")
 	// timeOptionsPattern matches the keyword time with the -- that ends its options. The parser takes that for a program.
 	timeOptionsPattern = regexp.MustCompile(`^time(?:[ \t]|\\\n)+(?:-p(?:[ \t]|\\\n)+)?(--)(?:\\\n)*(?:$|[ \t\n;(<>])`)
+	// spacedGroupPattern matches the start of NAME=( EXPRESSION ) from its =. In let, the parser ends the argument at that space.
+	spacedGroupPattern = regexp.MustCompile(`^=\([ \t]+`)
 	// attachedBackquotePattern matches a ]] that touches a closing backquote of any depth.
 	attachedBackquotePattern = regexp.MustCompile("^]]\\\\*`")
 )
@@ -185,6 +187,9 @@ func (p parsedCommand) listRepairs(err error) (repairs []func() parsedCommand) {
 	window := p.masked[base:min(len(p.masked), errorOffset+maxRepairDistance)]
 	if attachedBackquotePattern.MatchString(p.masked[min(errorOffset, len(p.masked)):]) {
 		addInsertion(errorOffset+len("]]"), " ")
+	}
+	if match := spacedGroupPattern.FindString(p.masked[max(0, min(errorOffset, len(p.masked))-1):]); match != "" {
+		addMask(errorOffset+1, errorOffset-1+len(match), '!')
 	}
 	for _, match := range pipelinePrefixPattern.FindAllStringIndex(window, -1) {
 		if start, end := base+match[0], base+match[1]; start <= errorOffset && errorOffset < end && negationErrorPattern.MatchString(err.Error()) {

@@ -7,7 +7,7 @@
 #   _mb_tested    by call depth: TESTED of that function call
 #   _mb_called    by call depth: a bit for each function that has been entered since the caller cleared it
 #   _mb_subshell  by site: TESTED of that subshell
-#   _mb_current   the site of this subshell, or 0 in the main shell and after a subshell's regular end
+#   _mb_current   the site of this subshell, or 0 in the main shell and after a subshell's regular end; and its BASHPID
 #   _mb_entered   1 if the redirections of the compound command that just ended had succeeded
 #   _mb_final     1 in this subshell's last pipeline
 #   _mb_suspended 1 while _mb_suspend has set -e turned off
@@ -136,10 +136,10 @@ _mb_suspend() {
   return "$_mb_result";
 };
 
-# SIGPIPE in a builtin runs the trap too, with the status of the previous command.
+# SIGPIPE in a builtin runs the trap too, with the status of the previous command. So does a signal in a new child, before that has reset its traps.
 _mb_abort() {
   local _mb_result=$? _mb_is_trap=1;
-  if ((_mb_result && _mb_current)) && ((!(_mb_subshell[_mb_current] & 1))); then
+  if ((_mb_result && _mb_current && _mb_current[1] == BASHPID)) && ((!(_mb_subshell[_mb_current] & 1))); then
     case "$_mb_result: $BASH_COMMAND " in
       (141:*) [[ ! -o errexit ]] || ((_mb_final)) || _mb_has_no_reader;;
       (*' echo '*|*' printf '*|*' pwd '*|*' declare -'[fp]*|*' type '*) _mb_has_no_reader;;
@@ -153,7 +153,7 @@ _mb_abort() {
 # often ignores its status, so a trap reports those. A trap cannot tell them from a signal, so a job that the command may kill has SITE 0.
 _mb_enter() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}");
-  _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; _mb_current=$1; _mb_subshell[$1]=$2; _mb_final=0; _mb_suspended=0;
+  _mb_statuses=("${_mb_last[@]}"); _mb_status=$_mb_result; _mb_current=("$1" "$BASHPID"); _mb_subshell[$1]=$2; _mb_final=0; _mb_suspended=0;
   _mb_report entered;
   (($1 == 0)) || builtin trap '{ _mb_abort; } 2>/dev/null' EXIT;
   return "$_mb_result";

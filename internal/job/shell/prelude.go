@@ -25,7 +25,7 @@ var foreignPrelude = `_mb_check() { case $((_mb_status=$?)):${2-}:${4-} in (0:*:
 	`_mb_mark() { return; }; _mb_enter() { _mb_check; }; _mb_leave() { return; }; _mb_abort() { return; }; ` +
 	`_mb_return() { return "${1-$?}"; }; _mb_exit() { return "${1-$?}"; }; _mb_replaced() { exit; }; _mb_wait() { shift; "$@"; }; ` +
 	`_mb_run() { "$@"; }; _mb_revoke() { case $# in (0) return;; esac; "$@"; }; _mb_suspend() { return; }; _mb_chain() { return; }; ` +
-	`_mb_let() { shift 2; let "$@"; }; _mb_check_arithmetic() { _mb_check; }; case $((_mb_errors=0)) in esac; ` +
+	`_mb_let() { shift "$(($3+3))"; let "$@"; }; _mb_check_arithmetic() { _mb_check; }; case $((_mb_errors=0)) in esac; ` +
 	`_mb_clear() { case $((_mb_status=$?)) in (*) unset _mb_text;; esac; return "$_mb_status"; }; ` +
 	`_mb_is_negated() { false; }; _mb_add_job() { return; }; _mb_disable() { return; }; _mb_leave_job() { return; }; _mb_launch() { exec "$@"; }`
 

@@ -44,6 +44,8 @@ type Process struct {
 	testsInput bool
 	// hasFailedCheck is set if the process has only checked a file, and has failed.
 	hasFailedCheck bool
+	// hasVerifiedPatch is set if the process has succeeded with a call for which decodesWithReference holds.
+	hasVerifiedPatch bool
 }
 
 type processGroup struct{ isIgnored bool }
@@ -127,10 +129,10 @@ func (p *Process) isWithinStage(matches func(*Process) bool) bool {
 }
 
 // HasTestedFailure reports whether the command keeps its outcome if p has read a damaged input. Call it after Checker.Finish.
-// It holds after set +e, and if p has failed within a stage whose tested failure may come from that input.
+// It holds after set +e, for a verified patch, and if p has failed within a stage whose tested failure may come from that input.
 func (p *Process) HasTestedFailure() bool {
 	hasFailed := p.status != 0 && p.status != SIGPIPEStatus
-	return p.isWithinStage(func(stage *Process) bool {
+	return p.hasVerifiedPatch || p.isWithinStage(func(stage *Process) bool {
 		// A reader that SIGPIPE has ended had no chance to report the damage.
 		return stage.testsInput && hasFailed || stage.isTested && stage.status == SIGPIPEStatus && p.status != 0
 	})

@@ -68,23 +68,62 @@ func (b *scriptBuilder) isHarmlessAction(action string) bool {
 	if err != nil {
 		return false
 	}
-	hasEffect := false
-	for _, statement := range file.Stmts {
-		call, _ := statement.Cmd.(*syntax.CallExpr)
-		switch {
-		case printsToStderr(statement):
-		case call == nil:
-			hasEffect = true
-		case len(call.Args) == 0:
-			hasEffect = hasEffect || len(findNodes[*syntax.CmdSubst](statement))+len(findNodes[*syntax.ArithmExp](statement)) > 0 ||
-				slices.ContainsFunc(call.Assigns, func(assignment *syntax.Assign) bool { return b.usesVariable(assignment.Name.Value) })
-		case call.Args[0].Lit() == "exit":
-			return true
+	hasEffect, exits := b.inspectAction(file.Stmts, map[string]bool{})
+	return exits || !hasEffect
+}
+
+// inspectAction takes statements that a trap runs. It follows groups, lists and the first call of each of the command's functions.
+func (b *scriptBuilder) inspectAction(statements []*syntax.Stmt, calledFunctions map[string]bool) (hasEffect, exits bool) {
+	for _, statement := range statements {
+		exits = false
+		hasOwnEffect := len(findNodes[*syntax.CmdSubst](statement))+len(findNodes[*syntax.ArithmExp](statement)) > 0
+		isUsed := func(assignment *syntax.Assign) bool { return b.usesVariable(assignment.Name.Value) }
+		switch command := statement.Cmd.(type) {
+		case *syntax.Block:
+			hasOwnEffect, exits = b.inspectAction(command.Stmts, calledFunctions)
+		case *syntax.BinaryCmd:
+			hasOwnEffect, _ = b.inspectAction([]*syntax.Stmt{command.X}, calledFunctions)
+			hasRightEffect, _ := b.inspectAction([]*syntax.Stmt{command.Y}, calledFunctions)
+			hasOwnEffect = hasOwnEffect || hasRightEffect
+		case *syntax.DeclClause:
+			hasOwnEffect = hasOwnEffect || command.Variant.Value != "local"
+		case *syntax.CallExpr:
+			if len(command.Args) == 0 {
+				hasOwnEffect = hasOwnEffect || slices.ContainsFunc(command.Assigns, isUsed)
+				break
+			}
+			switch name := command.Args[0].Lit(); {
+			case name == "exit", name == ":", name == "true":
+				hasOwnEffect, exits = false, name == "exit"
+			case calledFunctions[name] || b.findFunctionBody(name) == nil:
+				hasOwnEffect = true
+			default:
+				calledFunctions[name] = true
+				body := b.findFunctionBody(name)
+				hasBodyEffect, bodyExits := b.inspectAction([]*syntax.Stmt{body}, calledFunctions)
+				hasOwnEffect, exits = hasOwnEffect || hasBodyEffect, bodyExits && !b.callsBuiltin(body, "return")
+			}
 		default:
-			hasEffect = hasEffect || call.Args[0].Lit() != ":" && call.Args[0].Lit() != "true"
+			hasOwnEffect = true
+		}
+		if hasEffect = hasEffect || !printsToStderr(statement) && (hasOwnEffect || len(statement.Redirs) > 0); exits && !statement.Background {
+			return hasEffect, true
 		}
 	}
-	return !hasEffect
+	return hasEffect, false
+}
+
+// findFunctionBody returns nil unless the command defines name exactly once.
+func (b *scriptBuilder) findFunctionBody(name string) (body *syntax.Stmt) {
+	if index := slices.Index(b.functions, name); index < 0 || slices.Contains(b.functions[index+1:], name) {
+		return nil
+	}
+	for node := range syntax.Preorder(b.file) {
+		if function, ok := node.(*syntax.FuncDecl); ok && function.Name != nil && function.Name.Value == name {
+			body = function.Body
+		}
+	}
+	return body
 }
 
 func printsToStderr(statement *syntax.Stmt) bool {

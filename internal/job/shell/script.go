@@ -18,6 +18,9 @@ const (
 	// keepStdin follows a command that a group now surrounds. Bash gives a background job /dev/null as stdin unless it
 	// is a pipeline, or it or the subshell around it has its own stdin. The group would hide each of these.
 	keepStdin = " <&0"
+	// takeSignal is a redirection that changes nothing. A new job inherits the signal handlers of an EXIT trap, which only set a flag that
+	// execve discards. Bash expands redirections after it has reset them, and tests the flag at a substitution. It forks none for an empty one.
+	takeSignal = " 2>&2$() "
 	// callDepth is an expansion that is valid at any depth under set -u.
 	callDepth = "${#BASH_LINENO[@]}"
 )
@@ -84,6 +87,8 @@ type scriptBuilder struct {
 	arithmeticDepth int
 	// listedJobDepth counts the background jobs around it that jobs may print. There, an inserted if or case would add lines.
 	listedJobDepth int
+	// subshellDepth counts the subshells around it that have the trap of _mb_enter.
+	subshellDepth int
 	// pipelinePositions has the index and the stage count of each program that its own subshell checks.
 	pipelinePositions map[*syntax.Stmt][2]int
 
@@ -186,6 +191,11 @@ func (b *scriptBuilder) insert(offset uint, text string) {
 	if rest := b.source[offset:]; rest != "" && strings.Contains("(<>", rest[:1]) {
 		text = " " + text
 	}
+	b.insertExactly(offset, text)
+}
+
+// insertExactly is insert for text within a word.
+func (b *scriptBuilder) insertExactly(offset uint, text string) {
 	b.insertedBytes += len(text)
 	b.insertions = append(b.insertions, insertion{offset, text})
 }
@@ -307,7 +317,7 @@ func (b *scriptBuilder) addStatement(statement *syntax.Stmt, at position) {
 	switch {
 	case !b.killsJobs:
 		b.addStageSubshell(start, end, stages, untested, func(inner position) { b.addForeground(statement, inner) })
-	case b.addKillableJob(statement):
+	case b.addKillableJob(statement, at):
 		return
 	default:
 		b.addKillableShell(start, end, func(inner position) { b.addForeground(statement, inner) })
@@ -404,6 +414,9 @@ func (b *scriptBuilder) addShell(start, end uint, siteIndex int, tested string, 
 	entry, leave, inner := fmt.Sprintf(`_mb_enter %d %s "$_"%s`, siteIndex, tested, keepStatus), "_mb_leave", position{tested: tested, isFinal: true}
 	if siteIndex == mainSite {
 		leave, inner.isFinal = "_mb_leave_job", false
+	} else {
+		b.subshellDepth++
+		defer func() { b.subshellDepth-- }()
 	}
 	if b.readsStatuses && (len(b.functions) > 0 || strings.Contains(b.source[start:end], "PIPESTATUS")) {
 		entry += "; " + b.formatAnyStatusRestore()

@@ -34,8 +34,7 @@ func TestPassingCommandsBehaveAsInBash(t *testing.T) {
 		"cleanup() { false; echo cleaned; }; trap cleanup EXIT; exit 0",
 		"set -x; x=$(zcat | head -1); echo $x",
 		"sleep 1000 & kill $!; wait; yes | sleep 1000 & p=$!; kill -9 $p; wait $p || echo $?",
-		// An earlier kill in a subshell is the case of TestKnownBugKillInASubshellMissesANewJob.
-		"(sleep 1000 >/dev/null 2>&1 & until [[ $(</proc/$!/comm) == sleep ]]; do :; done; kill $!); sleep 1000 & trap 'kill $(jobs -p)' EXIT",
+		"(sleep 1000 >/dev/null 2>&1 & kill $!); sleep 1000 & trap 'kill $(jobs -p)' EXIT",
 		"cat & wait; echo a | { cat & wait; }; grep X /dev/null & wait $!; echo $?",
 		"shopt -s lastpipe; trap 'echo exit' EXIT; echo a | read -r x; echo b | { read -r y; }; echo $x $y",
 		"shopt -s extglob\ntouch a b; echo !(a)",

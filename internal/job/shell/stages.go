@@ -100,9 +100,6 @@ func (b *scriptBuilder) planStage(stage *syntax.Stmt) stagePlan {
 		}
 		return stagePlan{name: words[0], kind: classifyCall(words, nil)}
 	case *syntax.LetClause:
-		if hasCompoundAssignment(command) {
-			return stagePlan{name: "let", kind: programStage}
-		}
 		return stagePlan{name: "let", kind: predicateStage, mayHideArithmeticError: true}
 	case *syntax.TestClause:
 		return stagePlan{name: "[[", kind: predicateStage, mayHideArithmeticError: len(listArithmetic(stage)) > 0}
@@ -138,6 +135,8 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 		plan.nameWord, plan.functionBit, plan.runsShellCode, plan.mayFork = text, b.getFunctionBit(name), true, false
 	case slices.Contains(evaluators, name):
 		plan.runsShellCode, plan.mayFork = true, true
+	case name == "let" && b.listBuiltinWords(stage.Cmd.(*syntax.CallExpr))[0] == name:
+		plan.kind, plan.mayHideArithmeticError = predicateStage, true
 	case name == "wait" && b.killsJobs:
 		plan.kind = contentsStage
 	case name == "wait":
@@ -223,7 +222,7 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 
 // addKillableJob adds a background pipeline whose last stage is a program or a subshell, which $! must name if the command
 // signals it. So that stage is left to the Checker. It reports whether the statement is such a pipeline.
-func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
+func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt, at position) bool {
 	stages, _ := FlattenPipeline(statement)
 	last := stages[len(stages)-1]
 	plan := b.planStage(last)
@@ -242,6 +241,14 @@ func (b *scriptBuilder) addKillableJob(statement *syntax.Stmt) bool {
 		b.insert(call.Args[0].Pos().Offset(), "_mb_launch ")
 	}
 	b.addSubstitutions(last, position{tested: untested})
+	// The output of jobs would show the redirection, so the main shell's own trap gets it only without that builtin.
+	if _, isCall := last.Cmd.(*syntax.CallExpr); isCall && (b.subshellDepth > 0 || at.isInFunction || b.setsTraps && !b.listsJobs) {
+		offset := getEndOffset(last)
+		if len(last.Redirs) > 0 {
+			offset = last.Redirs[0].Pos().Offset() // The open of a FIFO may block.
+		}
+		b.insert(offset, takeSignal)
+	}
 	b.registerJob(statement, plan.kind, siteStage{name: plan.name, start: getStartOffset(last), end: getEndOffset(last)})
 	return true
 }

@@ -406,10 +406,18 @@ func TestLetSeesTheParametersOfItsCaller(t *testing.T) {
 	})
 }
 
-func TestKnownBugLetWithParenthesesIsNoPredicate(t *testing.T) {
-	t.Parallel()
-	_, failure := runChecked(t, "let rest=(8%4) && echo incomplete; echo end", smallInput)
-	testenv.ExpectBugIf(t, "N949", failure != nil, "the task has failed: %v", failure)
+func TestEveryFormOfLetIsAPredicate(t *testing.T) {
+	var cases []ruleCase
+	for _, form := range []string{
+		"let rest=(n%4)", "let a=1 rest=(  $n % 4 ) b=( rest*2)", "let rest=(n%\n4)", "let rest=(n%\\\n4)", `let rest=("$n"%$(echo 4))`, "let rest=(n%list[0])", "let rest=(n%4) 2>log",
+		"builtin let rest=n%4", "command let 'rest = n % 4' 2>log", `\let rest=n%4`, "a=1 let rest=n%4", "command 'let' 'rest=n%list[$1]'",
+	} {
+		for _, context := range []string{"LET && echo incomplete", "f() { LET; }; f 0 && echo a", "echo `LET && echo a`", "true | LET && echo a", "x=$(LET) && echo a"} {
+			command := "set -u -- 0; list=(4); " + strings.Replace(context, "LET", form, 1) + `; echo $? ${rest-}`
+			cases = append(cases, ruleCase{"n=8; " + command, ""}, ruleCase{"n=9; " + command, ""}, ruleCase{"n=8.5; " + command, "arithmetic"})
+		}
+	}
+	runRuleCases(t, append(cases, ruleCase{`f() { let 'n=list[$#]+1' && echo $n; }; export -f f; bash -c 'f a.bam'`, ""}))
 }
 
 func TestKeywordOptionIsRefused(t *testing.T) {
@@ -421,18 +429,24 @@ func TestKeywordOptionIsRefused(t *testing.T) {
 func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
 	const function = "f() { grep X /dev/null; }; "
 	for text, expected := range map[string]string{
-		"trap 'echo $BASH_COMMAND' DEBUG; true":                    "DEBUG trap",
-		`builtin trap -- "((count += $step))" EXIT debug`:          "DEBUG trap",
-		"set -T; trap 'echo returned' RETURN; grep X $F":           "RETURN trap",
-		function + "trap 'echo error' ERR; ! f":                    "ERR trap",
-		function + "set -E; trap 'echo error' ERR; f | cat":        "ERR trap",
-		function + "set -E; trap 'rm -f x' ERR; f & wait":          "ERR trap",
-		"trap 'last=$BASH_COMMAND' DEBUG; trap 'echo $last' EXIT":  "DEBUG trap",
-		function + "trap 'bad=1' ERR; ! f; echo $((bad))":          "ERR trap",
-		function + "trap 'bad=1' ERR; ! f; let 'n=bad+1'":          "ERR trap",
-		function + "export bad=0; trap 'bad=1' ERR; ! f; ./report": "ERR trap",
-		function + "trap 'bad=1' ERR; ! f; { echo $bad >r; } >&2":  "ERR trap",
-		"(echo $BASH_SUBSHELL) & wait":                             "BASH_SUBSHELL",
+		"trap 'echo $BASH_COMMAND' DEBUG; true":                     "DEBUG trap",
+		`builtin trap -- "((count += $step))" EXIT debug`:           "DEBUG trap",
+		"set -T; trap 'echo returned' RETURN; grep X $F":            "RETURN trap",
+		function + "trap 'echo error' ERR; ! f":                     "ERR trap",
+		function + "set -E; trap 'echo error' ERR; f | cat":         "ERR trap",
+		function + "set -E; trap 'rm -f x' ERR; f & wait":           "ERR trap",
+		"trap 'last=$BASH_COMMAND' DEBUG; trap 'echo $last' EXIT":   "DEBUG trap",
+		function + "trap 'bad=1' ERR; ! f; echo $((bad))":           "ERR trap",
+		function + "trap 'bad=1' ERR; ! f; let 'n=bad+1'":           "ERR trap",
+		function + "export bad=0; trap 'bad=1' ERR; ! f; ./report":  "ERR trap",
+		function + "trap 'bad=1' ERR; ! f; { echo $bad >r; } >&2":   "ERR trap",
+		function + "h() { echo a; }; trap h ERR; ! f":               "ERR trap",
+		function + "h() { h; }; trap h ERR; ! f":                    "ERR trap",
+		function + "h() { rm x || return; exit; }; trap h ERR; ! f": "ERR trap",
+		function + "h() ( rm x; exit ); trap h ERR; ! f":            "ERR trap",
+		function + "trap 'rm x && exit' ERR; ! f":                   "ERR trap",
+		function + "trap '{ :; } >x' ERR; ! f":                      "ERR trap",
+		"(echo $BASH_SUBSHELL) & wait":                              "BASH_SUBSHELL",
 	} {
 		require.ErrorContains(t, Validate(text), expected, text)
 	}
@@ -444,6 +458,10 @@ func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
 		{function + `set -E; trap "echo error in $0 >/dev/stderr" ERR; f | cat; ! f`, ""},
 		{"f() { echo a; }; set -Eeuo pipefail; trap 'rm -f x' ERR; f | cat; f & wait", ""},
 		{"f() { echo a; }; set -E; trap 'rm -f x; exit 1' ERR; f | cat; ! f", ""},
+		{"f() { echo a; }; die() { rm -f x; exit 1; }; set -E; trap 'die $LINENO' ERR; f | cat; ! f", ""},
+		{"f() { echo a; }; set -E; trap '{ rm -f x; exit 1; }' ERR; f | cat; ! f", ""},
+		{"f() { echo a; }; set -E; trap 'echo failed >&2 && exit 1' ERR; f | cat; ! f", ""},
+		{function + `warn() { local status=$?; echo "line $1: $status" >&2; }; set -E; trap 'warn $LINENO' ERR; f | cat; ! f`, ""},
 	})
 }
 
