@@ -19,6 +19,8 @@ const (
 	maxLoadFactor = 4
 	// shellMillicores is the charge of a shell with the default CPU limit, which mostly waits for its user.
 	shellMillicores = 10
+	// blockedTimeout is how long users with smaller shares overtake a blockedJob.
+	blockedTimeout = 5 * time.Second
 )
 
 // getNextReservation returns that of the job's first queued attempt, or else that of its current stage.
@@ -61,11 +63,17 @@ type allocator struct {
 	launchLimit int
 	// startCount orders starts, so that equal shares alternate.
 	startCount uint64
+	// queuedCount orders the jobs without a running task by the start of their waits, as their queuePosition.
+	queuedCount uint64
 	// lastStartAt is the time of the last start within the headroom, and memoryLimitSum the memory that the running tasks may use.
 	lastStartAt    time.Time
 	memoryLimitSum uint64
 	// lastPollAt is when a request of a scheduler last led to a choice.
 	lastPollAt time.Time
+	// blockedJob has waited without a running task since before blockedAt. isOverdue is set after blockedTimeout.
+	blockedJob *jobState
+	blockedAt  time.Time
+	isOverdue  bool
 }
 
 func getMemoryLimit(charge Resources) uint64 {
@@ -108,7 +116,10 @@ func (a *allocator) acquireCharge(j *jobState, charge Resources) {
 	if j.runningCount == 0 {
 		j.soleAttemptStart = time.Now()
 	}
-	j.runningCount, j.lastStart = j.runningCount+1, a.startCount
+	if j == a.blockedJob {
+		a.blockedJob = nil
+	}
+	j.runningCount, j.lastStart, j.queuePosition = j.runningCount+1, a.startCount, 0
 }
 
 func (a *allocator) release(j *jobState, charge Resources) {
@@ -124,12 +135,20 @@ func (a *allocator) release(j *jobState, charge Resources) {
 	a.memoryLimitSum -= getMemoryLimit(charge)
 }
 
-// precedes orders jobs by their users' dominant shares, then by their own running tasks,
-// then by whether they are in their turn, then by their last start.
+// precedes is precedesInFairOrder, except that an overdue blockedJob is first. second may be nil.
 func (a *allocator) precedes(first, second *jobState) bool {
-	if second == nil {
+	switch {
+	case second == nil:
 		return true
+	case a.isOverdue && (first == a.blockedJob || second == a.blockedJob):
+		return first == a.blockedJob
 	}
+	return a.precedesInFairOrder(first, second)
+}
+
+// precedesInFairOrder orders jobs by their users' dominant shares, then by their own running tasks,
+// then by whether they are in their turn, then by their last start.
+func (a *allocator) precedesInFairOrder(first, second *jobState) bool {
 	firstShare := a.usedByUser[first.plan.OwnerId].getDominantShare(a.capacity)
 	secondShare := a.usedByUser[second.plan.OwnerId].getDominantShare(a.capacity)
 	switch {
@@ -161,7 +180,9 @@ func (a *allocator) isRunnable(j *jobState, jobs map[string]*jobState) bool {
 // not overtake it, so that a large reservation cannot starve. The exceptions are a backfill, and the headroom: a job with
 // the default CPU limit and no running task may exceed the node's CPU capacity, and so starts behind long tasks.
 func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
-	var first, firstInHeadroom *jobState
+	var first *jobState
+	isStillBlocked := false
+	a.isOverdue = a.blockedJob != nil && time.Since(a.blockedAt) >= blockedTimeout
 	for _, j := range jobs {
 		if !a.isRunnable(j, jobs) {
 			continue
@@ -169,9 +190,14 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 		if a.precedes(j, first) {
 			first = j
 		}
-		if a.fitsHeadroom(j) && a.precedes(j, firstInHeadroom) {
-			firstInHeadroom = j
+		if j.runningCount == 0 && j.queuePosition == 0 {
+			a.queuedCount++
+			j.queuePosition = a.queuedCount
 		}
+		isStillBlocked = isStillBlocked || j == a.blockedJob
+	}
+	if !isStillBlocked {
+		a.blockedJob, a.isOverdue = nil, false
 	}
 	switch {
 	case first == nil:
@@ -180,9 +206,12 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 		usage := a.getUsage(first)
 		usage.isBackfilled, usage.isInHeadroom = false, false
 		return first
-	case firstInHeadroom != nil:
-		a.getUsage(firstInHeadroom).isInHeadroom = true
-		return firstInHeadroom
+	case a.blockedJob == nil:
+		a.blockedJob, a.blockedAt = a.chooseBlockedJob(first, jobs), time.Now()
+	}
+	if inHeadroom := a.chooseHeadroomJob(first, jobs); inHeadroom != nil {
+		a.getUsage(inHeadroom).isInHeadroom = true
+		return inHeadroom
 	}
 	backfilled := a.chooseBackfillJob(first, jobs)
 	if backfilled != nil {
@@ -190,6 +219,29 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 		usage.isBackfilled, usage.isInHeadroom = true, false
 	}
 	return backfilled
+}
+
+// chooseBlockedJob returns the job that has waited longest without a running task, or nil. It is first, or its user's share
+// consists of shells and of tasks that have overtaken. Such a share may never end, and would keep the job behind other users.
+func (a *allocator) chooseBlockedJob(first *jobState, jobs map[string]*jobState) (blocked *jobState) {
+	for _, j := range jobs {
+		if j.queuePosition == 0 || blocked != nil && blocked.queuePosition < j.queuePosition || !a.isRunnable(j, jobs) {
+			continue
+		}
+		if j == first || !a.hasRegularTask(j.plan.OwnerId) {
+			blocked = j
+		}
+	}
+	return blocked
+}
+
+func (a *allocator) hasRegularTask(ownerID uint64) bool {
+	for t := range a.regularAttempts {
+		if t.job.plan.OwnerId == ownerID && t.job.shell == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // hasSpareCapacity reports whether another task of j would wait for j's own tasks at most, and delay no other job.

@@ -43,10 +43,10 @@ func (a *allocator) releaseForAttempt(t *attempt) {
 	delete(a.regularAttempts, t)
 }
 
-// isBlockedByLongTasks reports whether charge does not fit beside the regularAttempts that have run for minAge.
-// The others do not count, since they could otherwise admit one another without end.
-func (a *allocator) isBlockedByLongTasks(charge Resources, minAge time.Duration) bool {
-	latestStart := time.Now().Add(-minAge)
+// isBlockedByLongTasks reports whether waiting does not fit beside the regularAttempts that are older than j's tasks take, and
+// so are expected to outlast its next one. The others do not count, since they could otherwise admit one another without end.
+func (a *allocator) isBlockedByLongTasks(waiting, j *jobState) bool {
+	charge, latestStart := waiting.getCharge(a.capacity), time.Now().Add(-max(stallTimeout, j.meanDuration))
 	for t := range a.regularAttempts {
 		if t.startedAt.Before(latestStart) {
 			charge = charge.add(t.charge)
@@ -58,15 +58,39 @@ func (a *allocator) isBlockedByLongTasks(charge Resources, minAge time.Duration)
 // chooseBackfillJob returns the job whose next task overtakes that of waiting, or nil.
 func (a *allocator) chooseBackfillJob(waiting *jobState, jobs map[string]*jobState) (first *jobState) {
 	for _, j := range jobs {
-		if j.meanDuration == 0 || !a.fitsCapacity(j) || !a.isRunnable(j, jobs) || !a.precedes(j, first) {
+		if !a.fitsCapacity(j) || !a.isRunnable(j, jobs) || !a.precedes(j, first) {
 			continue
 		}
-		// Tasks that are older than j's take are expected to outlast its next one.
-		if a.isBlockedByLongTasks(waiting.getCharge(a.capacity), max(stallTimeout, j.meanDuration)) {
+		if (j.meanDuration > 0 || a.precedesInFairOrder(j, waiting)) && a.isBlockedByLongTasks(waiting, j) {
 			first = j
 		}
 	}
 	return first
+}
+
+// chooseHeadroomJob returns the job whose only task starts through the headroom, or nil. Memory and disk are not
+// overcommitted, so a task that reserves what waiting needs of them overtakes it only as a backfill would.
+func (a *allocator) chooseHeadroomJob(waiting *jobState, jobs map[string]*jobState) (first *jobState) {
+	for _, j := range jobs {
+		if !a.fitsHeadroom(j) || !a.isRunnable(j, jobs) || !a.precedes(j, first) {
+			continue
+		}
+		if j == waiting || a.leavesReservation(waiting, j) || a.isBlockedByLongTasks(waiting, j) {
+			first = j
+		}
+	}
+	return first
+}
+
+// leavesReservation reports whether the memory and disk of waiting fit beside j's next task once the regularAttempts have ended.
+func (a *allocator) leavesReservation(waiting, j *jobState) bool {
+	charge := j.getCharge(a.capacity)
+	total := a.used.add(charge).add(waiting.getCharge(a.capacity))
+	for t := range a.regularAttempts {
+		total = total.subtract(t.charge)
+	}
+	return (charge.MemoryBytes == 0 || total.MemoryBytes <= a.capacity.MemoryBytes) &&
+		(charge.DiskBytes == 0 || total.DiskBytes <= a.capacity.DiskBytes)
 }
 
 // fitsBesideHeadroomTasks reports whether j has a CPU reservation and no running task, and would fit but for the cores of

@@ -1,13 +1,14 @@
 package agent
 
 import (
+	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/job/jobpb"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // addMeasuredJob adds a job of one-core tasks that has run a task before, so that a new job precedes it.
@@ -88,16 +89,73 @@ func TestDefaultJobsDoNotStarveAReservation(t *testing.T) {
 	require.Zero(t, other.runningCount)
 }
 
-func TestKnownBugDefaultCPUJobsStarveAMemoryReservation(t *testing.T) {
-	f := newAllocatorFixture(4)
-	limits := &jobpb.Limits{MemoryBytes: 512 << 20}
-	first, second := f.addJob(1, limits), f.addJob(1, limits)
-	f.admitAll()
-	large := f.addJob(1, &jobpb.Limits{MemoryBytes: 3800 << 20})
-	for count := 0; count < 100 && large.runningCount == 0; count++ {
-		if j := []*jobState{first, second}[count%2]; j.runningCount > 0 {
-			f.finishTask(j)
-		}
+func TestDefaultCPUJobsDoNotStarveMemoryOrDisk(t *testing.T) {
+	for _, limits := range [][2]*jobpb.Limits{
+		{{MemoryBytes: 512 << 20}, {MemoryBytes: 3800 << 20}}, {{DiskBytes: 10 << 30}, {DiskBytes: 95 << 30}},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newAllocatorFixture(4)
+			first, second := f.addJob(1, limits[0]), f.addJob(1, limits[0])
+			f.admitAll()
+			large, unreserved := f.addJob(1, limits[1]), f.addJob(1, nil)
+			for _, j := range []*jobState{first, second, first, second} {
+				require.Zero(t, large.runningCount)
+				f.finishTask(j)
+			}
+			require.Equal(t, 1, large.runningCount)
+			require.Positive(t, unreserved.runningCount)
+		})
 	}
-	testenv.ExpectBugIf(t, "N1036", large.runningCount == 0, "the reservation has not started after 100 other tasks")
+}
+
+func TestNewJobsOvertakeAReservationBehindLongTasks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newAllocatorFixture(4)
+		long := f.addJob(1, &jobpb.Limits{MemoryBytes: 1 << 30})
+		long.queue = long.queue[:1]
+		f.admitAll()
+		large := f.addJob(1, &jobpb.Limits{MemoryBytes: 4 << 30})
+		f.admitAll()
+		time.Sleep(time.Hour)
+		sameUser, otherUser := f.addJob(1, &jobpb.Limits{MemoryBytes: 512 << 20}), f.addJob(2, &jobpb.Limits{Millicores: 1000})
+		f.admitAll()
+		require.Equal(t, []int{0, 1, 2}, []int{large.runningCount, sameUser.runningCount, otherUser.runningCount})
+	})
+}
+
+// Each job has an endless queue of tasks of up to 3 s. There are no more users than cores, so each has a share.
+func TestNoMixOfReservationsStarvesAJob(t *testing.T) {
+	for seed := range uint64(500) {
+		synctest.Test(t, func(t *testing.T) {
+			random, f := rand.New(rand.NewPCG(seed, 0)), newAllocatorFixture(4)
+			choose := func(values ...uint64) uint64 { return values[random.IntN(len(values))] }
+			var jobs []*jobState
+			for range 2 + random.IntN(5) {
+				jobs = append(jobs, f.addJob(choose(1, 2, 3), &jobpb.Limits{
+					Millicores: choose(0, 0, 0, 1000, 3000, 4000), MemoryBytes: choose(0, 0, 1, 3, 4) << 30, DiskBytes: choose(0, 0, 0, 30, 100) << 30,
+				}))
+				jobs[len(jobs)-1].meanDuration = time.Duration(choose(0, 1, 2)) * time.Second
+				f.admitAll()
+			}
+			var plans []*jobpb.Plan
+			for _, j := range jobs {
+				plans = append(plans, j.plan)
+			}
+			lastRunningAt := make([]time.Duration, len(jobs))
+			for now := time.Duration(0); now < 3*time.Minute; now += time.Second {
+				time.Sleep(time.Second)
+				for index, j := range jobs {
+					if j.runningCount > 0 {
+						lastRunningAt[index] = now
+					}
+					require.Less(t, now-lastRunningAt[index], 90*time.Second, "seed %d, job %d of %v", seed, index, plans)
+					for len(f.running[j]) > 0 && time.Since(f.running[j][0].startedAt) >= time.Duration(choose(1, 2, 3))*time.Second {
+						f.releaseForAttempt(f.running[j][0])
+						f.running[j] = f.running[j][1:]
+						f.admitAll()
+					}
+				}
+			}
+		})
+	}
 }

@@ -113,7 +113,7 @@ type jobState struct {
 	runningCount, storingCount int
 	// releasedCount counts the attempts that hold nothing of the node, and have no outcome yet.
 	releasedCount                 int
-	lastStart                     uint64
+	lastStart, queuePosition      uint64
 	meanDuration                  time.Duration
 	launchSlotCount               int
 	lastTaskEnd, lastShortTaskEnd time.Time
