@@ -219,6 +219,7 @@ func (n *Node) createMember() error {
 
 func (n *Node) createObjectService() error {
 	n.Objects = object.NewService(n.Member, n.records, blob.NewClient(n.transport), n.logger)
+	n.Objects.TemporaryDirectory = n.config.DataDirectory
 	n.addCloser(n.Objects.StartUsagePolling())
 	return nil
 }

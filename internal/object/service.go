@@ -51,6 +51,8 @@ type Service struct {
 	Member   *cluster.Member
 	Metadata *metadata.Client
 	Blobs    *blob.Client
+	// TemporaryDirectory takes the temporary files of the node's requests and jobs. If it is empty, the system's does.
+	TemporaryDirectory string
 
 	usage        *usageTracker
 	logger       *slog.Logger

@@ -10,6 +10,6 @@
 
 **Cost.** Such a job can wait until an earlier one has listed its last task. Its first MiB of keys is listed twice.
 
-**Open (N955).** The size of one listing is known only after its load, and has no bound. A sorted file on disk would remove that.
+The size of one listing had no bound until [N955](n955-one-table-exceeded-the-memory.md).
 
-**Tests.** `TestTablesShareTheSchedulersMemory` and `TestKnownBugOneTableCanExceedTheSchedulersMemory`.
+**Test.** `TestTablesShareTheSchedulersMemory`.

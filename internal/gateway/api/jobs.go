@@ -53,7 +53,7 @@ func (h *handler) dryRunJob(c *call, spec *api.JobSpec) (*api.DryRun, error) {
 	if err := c.reserveExpansion(spec); err != nil {
 		return nil, err
 	}
-	plan, err := h.jobs.DryRunJob(c.Context(), c.user, spec)
+	plan, err := h.jobs.DryRunJob(c.withMemoryReserver(admission.Documents), c.user, spec)
 	if err == nil && plan.Missing == nil {
 		plan.Missing = []string{}
 	}

@@ -43,6 +43,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 		return err
 	}
 	defer releaseSource()
+	defer source.Close()
 	scans := make([]table.Scan, len(r.initial.Plan.SnapshotIndexes))
 	for shard := range scans {
 		scans[shard] = source.NewScan(shard)

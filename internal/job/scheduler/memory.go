@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/table"
 )
 
 const (
@@ -49,7 +50,7 @@ func newMemoryBudget() *memoryBudget {
 	return &memoryBudget{
 		listedLimit: maxListedSize, reusableLimit: maxReusableSize, uncountedJobLimit: maxUncountedJobCount,
 		scans: semaphore.NewWeighted(maxScanCount), resultScans: semaphore.NewWeighted(maxResultScanCount), reusableLoads: semaphore.NewWeighted(1),
-		tables: tableBudget{freeSize: maxTableSize, sizeByOwner: map[uint64]int64{}}, smallTableLimit: smallTableSize,
+		tables: tableBudget{freeSize: maxTableSize, sizeByOwner: map[uint64]int64{}}, smallTableLimit: table.SmallListingSize,
 		tableLoads: semaphore.NewWeighted(maxTableLoadCount), countTimeout: listingTimeout - 500*time.Millisecond,
 	}
 }

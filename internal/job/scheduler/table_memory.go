@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// maxTableSize is what the listings of all tables share. One of up to smallTableSize waits for no other.
-	maxTableSize   = 384 << 20
-	smallTableSize = 1 << 20
+	// maxTableSize is what the listings of all tables share. One of up to table.SmallListingSize waits for no other.
+	maxTableSize = 384 << 20
 	// maxTableLoadCount bounds the listings that are being loaded, whose sizes are not yet known.
 	maxTableLoadCount = 2
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const tableInputCount = 1500
@@ -68,12 +67,6 @@ func TestTablesShareTheSchedulersMemory(t *testing.T) {
 		require.EqualValues(t, 2*tableInputCount, f.waitForStatus(id, hasEnded).FailedCount)
 	}
 	require.EqualValues(t, budgetSize, f.getFreeTableSize())
-}
-
-func TestKnownBugOneTableCanExceedTheSchedulersMemory(t *testing.T) {
-	f := newTableFixture(t, 1000)
-	f.waitForTable(f.submitTableJob())
-	testenv.ExpectBugIf(t, "N955", f.getFreeTableSize() < 0, "one job's listing exceeds the budget by %d bytes", -f.getFreeTableSize())
 }
 
 func TestStatusDoesNotWaitForASlowListing(t *testing.T) {

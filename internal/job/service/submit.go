@@ -311,11 +311,14 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 	return s.describeInputs(ctx, resolved.plan, resolved.table)
 }
 
+// missingURLOverheadSize is the memory of a dry run's missing URL besides its bytes.
+const missingURLOverheadSize = 64
+
 // describeInputs takes a nil unstoredTable if the plan has no table, or a stored one.
 func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan, unstoredTable *table.Builder) (*api.DryRun, error) {
 	description := &api.DryRun{Missing: []string{}, Image: formatStoredImage(jobplan.GetImage(plan))}
 	var mutex sync.Mutex
-	isMissing := map[string]bool{}
+	isMissing, missingSize := map[string]bool{}, int64(0)
 	hiddenCount, err := unstoredTable.ScanTasks(ctx, s.objects, plan, func(tasks []*jobpb.Task) error {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -327,12 +330,17 @@ func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan, unstored
 			}
 			if task.Failure != nil {
 				for _, url := range listMissingObjects(plan, task) {
-					isMissing[url] = true
+					if !isMissing[url] {
+						isMissing[url], missingSize = true, missingSize+int64(len(url))+missingURLOverheadSize
+					}
 				}
 			}
 		}
-		return nil
+		return job.ReserveMemory(ctx, missingSize, false)
 	})
+	if errors.Is(err, table.ErrUnusable) {
+		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
+	}
 	description.Missing = append(description.Missing, slices.Sorted(maps.Keys(isMissing))...)
 	description.HiddenCount = hiddenCount
 	return description, err

@@ -73,7 +73,10 @@ func (s *tableSource) buildSheetRows(ctx context.Context, firstRow, endRow int) 
 	}
 	selected := make([]*cellObjects, 0, len(cells))
 	for objectCount := 0; len(selected) < len(cells) && (objectCount < maxPageObjectCount || len(selected)%width > 0); {
-		objects := page.selectObjects(cells[len(selected)])
+		objects, err := page.selectObjects(cells[len(selected)])
+		if err != nil {
+			return nil, err
+		}
 		if selected = append(selected, objects); objects != nil {
 			objectCount += objects.count
 		}
@@ -99,13 +102,13 @@ func (p *sheetPage) addLookup(bucket *metadatapb.BucketRef, key string) int {
 }
 
 // selectObjects adds the lookups for a cell. It returns nil if the cell is text.
-func (p *sheetPage) selectObjects(cell string) *cellObjects {
+func (p *sheetPage) selectObjects(cell string) (*cellObjects, error) {
 	location, isURL := strings.CutPrefix(cell, URLScheme)
 	if !isURL {
-		return nil
+		return nil, nil
 	}
 	if objects := p.objectsByURL[cell]; objects != nil {
-		return objects
+		return objects, nil
 	}
 	bucketName, key, _ := strings.Cut(location, "/")
 	if p.buckets[bucketName] == nil {
@@ -116,11 +119,12 @@ func (p *sheetPage) selectObjects(cell string) *cellObjects {
 	if pattern := p.header.Patterns[cell]; pattern != nil {
 		first := decodeSelection(pattern.Selections[0])
 		if objects.isDirectory = len(pattern.Selections) > 1 || !first.IsKey(); objects.isDirectory {
-			for _, match := range p.listMatches(bucketName, pattern) {
+			matches, err := p.listMatches(bucketName, pattern)
+			for _, match := range matches {
 				p.addLookup(objects.bucket, match)
 			}
 			objects.directorySize, objects.count = int(pattern.DirectorySize), len(p.keys)-objects.first
-			return objects
+			return objects, err
 		}
 		key = first.Prefix
 	}
@@ -132,7 +136,7 @@ func (p *sheetPage) selectObjects(cell string) *cellObjects {
 			objects.sidecars[index] = p.addLookup(objects.bucket, keys[0])
 		}
 	}
-	return objects
+	return objects, nil
 }
 
 func decodeSelection(selection *tablepb.Selection) glob.Selection {
@@ -144,30 +148,25 @@ func decodeSelection(selection *tablepb.Selection) glob.Selection {
 
 // listMatches returns the sorted keys of a pattern, and stops soon after maxRowObjectCount. An alternative that
 // names one key has it, whether or not it exists. The result is empty if any other alternative has no match.
-func (s *tableSource) listMatches(bucketName string, pattern *tablepb.Pattern) (keys []string) {
+func (s *tableSource) listMatches(bucketName string, pattern *tablepb.Pattern) (keys []string, err error) {
 	for _, encoded := range pattern.Selections {
 		selection, earlierCount := decodeSelection(encoded), len(keys)
 		if selection.IsKey() {
 			keys = append(keys, selection.Prefix)
 			continue
 		}
-		prefix := string(jobplan.AppendInputName(nil, jobplan.Location{Bucket: bucketName, Key: selection.Prefix}))
-		candidates := s.listCandidates(selection)
-		start, _ := slices.BinarySearch(candidates, prefix)
-		for _, name := range candidates[start:] {
-			if !strings.HasPrefix(name, prefix) || len(keys)-earlierCount > maxRowObjectCount {
-				break
+		err = s.scanCandidates(bucketName, selection, func(key string) bool {
+			if selection.Matches(key) {
+				keys = append(keys, strings.Clone(key))
 			}
-			if key := name[len(bucketName)+1:]; selection.Matches(key) {
-				keys = append(keys, key)
-			}
-		}
-		if len(keys) == earlierCount {
-			return nil
+			return len(keys)-earlierCount <= maxRowObjectCount
+		})
+		if err != nil || len(keys) == earlierCount {
+			return nil, err
 		}
 	}
 	slices.Sort(keys)
-	return slices.Compact(keys)
+	return slices.Compact(keys), nil
 }
 
 // rowBuilder collects the objects of one row. Those of a failed row are the absent ones.

@@ -19,6 +19,8 @@ type Source interface {
 	NewScan(stream int) Scan
 	// EstimateSize returns the bytes that the source holds for the keys of its inputs.
 	EstimateSize() int64
+	// Close follows the last call of ScanPages.
+	Close()
 }
 
 // Scan holds no page between calls of ScanPages.
@@ -51,6 +53,8 @@ func (s listingSource) NewScan(stream int) Scan {
 }
 
 func (listingSource) EstimateSize() int64 { return 0 }
+
+func (listingSource) Close() {}
 
 type listingScan struct{ *jobplan.InputScan }
 
@@ -87,9 +91,11 @@ func (b *Builder) ScanTasks(
 	return scanSource(ctx, source, plan, visit)
 }
 
+// scanSource closes source.
 func scanSource(
 	ctx context.Context, source Source, plan *jobpb.Plan, visit func([]*jobpb.Task) error,
 ) (hiddenCount int64, err error) {
+	defer source.Close()
 	var total atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for stream := range plan.SnapshotIndexes {

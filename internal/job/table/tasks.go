@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/table/tablepb"
@@ -36,11 +37,13 @@ type tableSource struct {
 	numberWidth                 int
 	// listed has the sorted row keys of a scan of the snapshot. They are the rows of a job without a sheet.
 	// With one they have no position, and are the candidates for its prefixes and globs.
-	listed []string
-	// listedByGlob has a part of listed for some globs. listedSize estimates the memory of both, and maxListedSize bounds it unless it is 0.
-	listedByGlob              map[string][]string
-	listedSize, maxListedSize int64
-	hiddenCount               int64
+	listed *keyList
+	// literals and sectionByGlob lead some globs to fewer candidates.
+	literals      *glob.LiteralIndex
+	sectionByGlob map[string]string
+	// maxListedSize bounds the size of listed, unless it is 0.
+	maxListedSize int64
+	hiddenCount   int64
 }
 
 // axis is one --each.
@@ -67,8 +70,14 @@ func openTable(ctx context.Context, objects *object.Service, plan *jobpb.Plan, m
 	return s, s.load(ctx)
 }
 
-// load reads the header, and lists the snapshot if the rows depend on it.
-func (s *tableSource) load(ctx context.Context) error {
+// load reads the header, and lists the snapshot if the rows depend on it. Close follows its success.
+func (s *tableSource) load(ctx context.Context) (err error) {
+	s.listed = newKeyList(s.objects.TemporaryDirectory)
+	defer func() {
+		if err != nil {
+			s.Close()
+		}
+	}()
 	if err := s.readMessage(ctx, 0, s.plan.Table.HeaderSize, &s.header); err != nil {
 		return err
 	}
@@ -82,7 +91,7 @@ func (s *tableSource) load(ctx context.Context) error {
 		}
 	}
 	if !s.hasSheet() {
-		s.header.RowCount = uint32(len(s.listed))
+		s.header.RowCount = uint32(s.listed.count)
 	}
 	if s.taskCount = int(s.header.RowCount) * s.combinationCount; s.taskCount > maxTaskCount {
 		return fmt.Errorf("%w: %w", ErrUnusable, newTaskCountError(int64(s.taskCount)))
@@ -182,9 +191,13 @@ func (s *tableSource) buildTask(row *jobpb.Task, number int) *jobpb.Task {
 // buildInputRows returns the listed inputs from firstRow up to endRow.
 func (s *tableSource) buildInputRows(ctx context.Context, firstRow, endRow int) ([]*jobpb.Task, error) {
 	var keys []*metadatapb.NamedKey
-	for _, rowKey := range s.listed[firstRow:endRow] {
+	err := s.listed.scanKeys(firstRow, func(rowKey string) bool {
 		input := jobplan.ParseInputRowKey([]byte(rowKey))
 		keys = append(keys, jobplan.NewNamedKey(s.plan, jobplan.FindBucketID(s.plan, input.Bucket), input.Key))
+		return len(keys) < endRow-firstRow
+	})
+	if err != nil {
+		return nil, err
 	}
 	inputs, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, s.plan, keys...)
 	if err != nil {
