@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox/sandboxpb"
 )
 
 // A frame on a Unix stream socket is a 4-byte little-endian length and a message. Descriptors
@@ -24,7 +27,7 @@ const (
 type message interface {
 	SizeVT() int
 	MarshalToSizedBufferVT([]byte) (int, error)
-	UnmarshalVTUnsafe([]byte) error
+	UnmarshalVT([]byte) error
 }
 
 // frameWriter sends on a blocking socket.
@@ -95,7 +98,7 @@ type frameReader struct {
 	control []byte
 }
 
-// read decodes the next frame. m refers to the reader's buffer until the next call.
+// read decodes the next frame. The bytes fields of m refer to the reader's buffer until the next call. Its strings are copies.
 func (r *frameReader) read(m message) (descriptors []int, err error) {
 	if r.buffer == nil {
 		r.buffer, r.control = make([]byte, initialFrameBytes), make([]byte, unix.CmsgSpace(4*maxFrameDescriptors))
@@ -126,7 +129,43 @@ func (r *frameReader) read(m message) (descriptors []int, err error) {
 			r.buffer = append(r.buffer, make([]byte, end-len(r.buffer))...)
 		}
 	}
-	return descriptors, m.UnmarshalVTUnsafe(r.buffer[frameHeaderBytes:end])
+	return descriptors, decodeFrame(r.buffer[frameHeaderBytes:end], m)
+}
+
+// decodeFrame copies all but the contents of a task's messages. Any cache may keep a string, so none may change with the buffer.
+func decodeFrame(frame []byte, m message) (err error) {
+	switch m := m.(type) {
+	case *sandboxpb.Request:
+		err = m.UnmarshalVTUnsafe(frame)
+		cloneRequestStrings(m)
+	case *sandboxpb.Reply:
+		err = m.UnmarshalVTUnsafe(frame)
+		cloneReplyStrings(m)
+	default:
+		err = m.UnmarshalVT(frame)
+	}
+	return err
+}
+
+func cloneRequestStrings(request *sandboxpb.Request) {
+	for index, variable := range request.Variables {
+		request.Variables[index] = strings.Clone(variable)
+	}
+	for _, file := range request.Sources {
+		file.Source = strings.Clone(file.Source)
+	}
+	for _, member := range request.Batch {
+		cloneRequestStrings(member)
+	}
+}
+
+func cloneReplyStrings(reply *sandboxpb.Reply) {
+	if reply.Failure != nil {
+		reply.Failure.Code = strings.Clone(reply.Failure.Code)
+	}
+	for _, member := range reply.Batch {
+		cloneReplyStrings(member)
+	}
 }
 
 func parseRights(control []byte) []int {

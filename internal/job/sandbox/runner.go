@@ -92,8 +92,6 @@ func (r *Runner) setUpRoot() (*sandboxpb.Root, error) {
 	if err != nil {
 		return nil, err
 	}
-	// The message keeps referring to its buffer.
-	r.requests.buffer = nil
 	if len(descriptors) > 0 {
 		r.oomFile, descriptors = descriptors[0], descriptors[1:]
 	}
@@ -129,7 +127,6 @@ func (r *Runner) setUpJob(root *sandboxpb.Root) error {
 	if _, err := r.requests.read(r.setup); err != nil {
 		return err
 	}
-	r.requests.buffer = nil
 	if err := errors.Join(r.workspace.open(r.setup), mountCoreFiles(r.setup), joinCgroups(r.lateJoinFiles)); err != nil {
 		return err
 	}

@@ -322,7 +322,7 @@ func convertFailure(failure *sandboxpb.Failure) *api.TaskError {
 		return nil
 	}
 	return &api.TaskError{
-		Code:     api.TaskErrorCode(strings.Clone(failure.Code)), // failure aliases the buffer of the next reply.
+		Code:     api.TaskErrorCode(failure.Code),
 		ExitCode: int(failure.ExitCode),
 		Message:  strings.ToValidUTF8(string(failure.Message), replacementCharacter),
 		Stderr:   strings.ToValidUTF8(string(failure.Stderr), "?"),

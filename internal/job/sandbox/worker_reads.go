@@ -65,7 +65,7 @@ func (w *workerProcess) takeReads() (taken []*sandboxpb.FileReads) {
 	for _, file := range task.request.Sources {
 		path := task.getInputPath(inputPath + "/" + string(file.Name))
 		if _, isOpen := sources[path]; isOpen {
-			sources[path] = strings.Clone(file.Source) // It aliases the buffer of the next request.
+			sources[path] = file.Source
 		}
 	}
 	w.sourcesByPath = sources
