@@ -120,11 +120,16 @@ func (r *replica) commitLocally() {
 		}
 	}
 	if r.status.Leader != 0 {
-		r.step(&raftpb.Message{
-			Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(r.status.Leader)), To: new(uint64(r.self)),
-			Term: new(term), Commit: new(index), Context: localCommitContext,
-		})
+		r.advanceCommit(term, index)
 	}
+}
+
+// advanceCommit passes the commit index of a follower to the library, which must have that entry.
+func (r *replica) advanceCommit(term, index uint64) {
+	r.step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(r.status.Leader)), To: new(uint64(r.self)),
+		Term: new(term), Commit: new(index), Context: localCommitContext,
+	})
 }
 
 func isLocalCommitResponse(message *raftpb.Message) bool {

@@ -128,6 +128,8 @@ func (r *replica) sendMessage(message *raftpb.Message) {
 	encoded := encodeMessage(message, r.self)
 	envelope := r.loop.reserveEnvelope(p, byteCount, r.getUrgency(p, message))
 	switch message.GetType() {
+	case raftpb.MsgPreVoteResp:
+		r.attachCommittedEntry(encoded)
 	case raftpb.MsgVoteResp:
 		envelope.Promises = r.listPromises()
 	case raftpb.MsgReadIndexResp:
@@ -273,6 +275,8 @@ func (r *replica) admitMessage(p *peer, message *consensuspb.Message, isCurrentE
 	case raftpb.MsgPreVote:
 		// The rejection of an old term is how a candidate learns the current one.
 		return !r.isOutdated(id)
+	case raftpb.MsgPreVoteResp:
+		r.commitAttachedEntry(message)
 	case raftpb.MsgVote:
 		return !r.isOutdated(id) && message.Term > r.probeTerm
 	case raftpb.MsgVoteResp:

@@ -21,4 +21,4 @@
 The other models have a fixed membership, so `TestJointQuorumsIntersectProbesAndLeaseMajorities` checks the intersections that they assume.
 
 **Review.** A second model read every use of the voters, and found [N228](n228-removed-replica-held-its-sites-only-copy.md) and [N242](n242-probe-used-an-old-membership.md).
-`joint.pml` shows that the survivors of a site loss are a quorum, and not that one of them wins. In [N313](n313-removed-voter-blocks-an-election.md), none does.
+`joint.pml` shows that the survivors of a site loss are a quorum, and not that one of them wins. In [N313](n313-removed-voter-blocks-an-election.md), none did.
