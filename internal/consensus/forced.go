@@ -12,7 +12,7 @@ package consensus
 //
 // The epoch is the generation and the lineage. The lineage is random, so that two
 // promotions from the same generation ignore each other instead of mixing their logs, until one has gained a second voter.
-// A nonce of 64 bits does the same for two that have drawn the same lineage. announcement.go covers an interrupted promotion.
+// A nonce does the same for two that have drawn the same lineage. announcement.go covers an interrupted promotion.
 //
 // A replica whose site has confirmed writes alone is superseded only from within that site: a recovery elsewhere lacks them.
 
@@ -35,6 +35,8 @@ import (
 const (
 	electionBits = 28
 	lineageBits  = 12
+	// nonceRandomBits is the part of a recovery nonce below its base generation.
+	nonceRandomBits = electionBits + lineageBits
 	// lineageClassCount exceeds the number of voters, each of which draws its lineage from a residue class of its own.
 	lineageClassCount = 8
 	// suspensionTimeout returns a suspended replica to service if no promotion follows.
@@ -85,7 +87,26 @@ func (r *replica) admitEnvelope(from rpc.NodeID, envelope *consensuspb.Envelope)
 	return false
 }
 
-func generateRecoveryNonce() uint64 { return rand.Uint64() | 1 }
+// generateRecoveryNonce returns the nonce of an epoch that continues the history of baseGeneration. Its bits are:
+//
+//	base generation (24 bits) | random (40 bits)
+func generateRecoveryNonce(baseGeneration uint64) uint64 {
+	return baseGeneration<<nonceRandomBits | rand.Uint64N(1<<nonceRandomBits) | 1
+}
+
+func (l *memoryLog) getGeneration() uint64 {
+	generation, _ := SplitTerm(l.term)
+	return generation
+}
+
+// getBaseGeneration returns the last generation that began with a backup, and so discarded the earlier states.
+// Without a nonce, as after a recovery by format version 4, that may be the present one.
+func (l *memoryLog) getBaseGeneration() uint64 {
+	if l.recoveryNonce == 0 {
+		return l.getGeneration()
+	}
+	return min(l.recoveryNonce>>nonceRandomBits, l.getGeneration())
+}
 
 // matchRecoveryNonce takes the nonce of a peer with this replica's epoch. A replica whose log has lost its own adopts it.
 func (r *replica) matchRecoveryNonce(nonce uint64) bool {
@@ -193,8 +214,8 @@ func (h *Host) PromoteReplica(ctx context.Context, id GroupID, highestTerm uint6
 			entries = append(entries, &raftpb.Entry{Term: &term, Index: new(previousIndex + 1 + uint64(len(entries))), Type: raftpb.EntryNormal.Enum(), Data: data})
 		}
 		log.replaceAfter(previousIndex, entries)
+		log.recoveryNonce, log.announcedNodes = generateRecoveryNonce(log.getBaseGeneration()), nil
 		log.term, log.vote, log.commit = term, raft.None, log.getLastIndex()
-		log.recoveryNonce, log.announcedNodes = generateRecoveryNonce(), nil
 		if superseded != nil {
 			// ResetGroup writes the log once the present database is out of the way.
 			r.promotedLog = log

@@ -121,7 +121,8 @@ func (h *Host) installBackup(ctx context.Context, _ rpc.NodeID, request *consens
 			return
 		}
 		g.logger.Warn("restoring a backup: this replica becomes the only member")
-		r.supersedingTerm, r.supersedingNonce, r.hasRestoredDatabase = term, generateRecoveryNonce(), true
+		generation, _ := SplitTerm(term)
+		r.supersedingTerm, r.supersedingNonce, r.hasRestoredDatabase = term, generateRecoveryNonce(generation), true
 		r.stop(ErrResetRequired)
 		done <- nil
 	})

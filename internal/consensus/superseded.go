@@ -4,7 +4,7 @@ package consensus
 // So ResetGroup keeps the end of its log with its database. Until the replica's own log is as current, inspections report
 // that state, and a further forced recovery can promote it. It never takes part in Raft in any other way.
 //
-// A rollback discards the earlier states on purpose, so no log is kept for one. Only a promotion's announcement tells them apart.
+// The installation of a backup discards the earlier states on purpose, so none from before the epoch's base generation is reported.
 
 import (
 	"context"
@@ -20,7 +20,6 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/durable"
-	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -39,12 +38,16 @@ type supersededState struct {
 	membership *consensuspb.Membership
 }
 
-// getSupersededState returns nil once the replica's own log has been as current.
+// getSupersededState returns nil if a backup has replaced that state, and once the replica's own log has been as current.
 func (r *replica) getSupersededState() *supersededState {
-	if g := r.group; g.superseded != nil && !r.log.getLastID().isBehind(g.superseded.log.getLastID()) {
+	g := r.group
+	if g.superseded != nil && !r.log.getLastID().isBehind(g.superseded.log.getLastID()) {
 		g.superseded = nil
 	}
-	return r.group.superseded
+	if g.superseded == nil || g.superseded.log.getGeneration() < r.log.getBaseGeneration() {
+		return nil
+	}
+	return g.superseded
 }
 
 // encodeSupersededLog takes a stopped replica. It returns nil if the log does not continue the database, or has
@@ -68,20 +71,13 @@ func (r *replica) encodeSupersededLog() ([]byte, error) {
 // keepSupersededState moves the directory of a stopped group to group-N.superseded-TIME, unless the replica is empty.
 func (h *Host) keepSupersededState(g *Group) error {
 	var content []byte
-	isEmpty, mayBeRollback := false, false
+	isEmpty := false
 	err := h.runOnLoop(context.Background(), func(done chan<- error) {
 		var err error
-		// Before format version 5, a rollback is announced too.
-		mayBeRollback = g.replica.promotedLog == nil && (!g.replica.isAwaitingPromotion() || format.GetActive() < format.Version5)
-		if !mayBeRollback {
-			content, err = g.replica.encodeSupersededLog()
-		}
+		content, err = g.replica.encodeSupersededLog()
 		isEmpty = g.store.appliedIndex.Load() <= initialEntry.index && (content == nil || g.replica.log.getLastID() == initialEntry)
 		done <- err
 	})
-	if err == nil && mayBeRollback {
-		err = h.deleteSupersededLogs(g.config.ID)
-	}
 	if err != nil || isEmpty {
 		return err
 	}
@@ -167,7 +163,7 @@ func (g *Group) loadSupersededState() error {
 	return errors.Join(durable.SyncDirectory(h.config.FS, h.config.Directory), h.config.FS.RemoveAll(g.store.getPath(supersededLogFile)))
 }
 
-// deleteSupersededLogs keeps a later replica of the group on this host from reporting the states of a removed or rolled-back one.
+// deleteSupersededLogs keeps a later replica of the group on this host from reporting the states of a removed one.
 func (h *Host) deleteSupersededLogs(id GroupID) error {
 	paths, err := h.listSupersededDirectories(h.getGroupDirectory(id) + supersededSuffix)
 	for _, path := range paths {

@@ -6,11 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func (c *testCluster) inspectGroup(name string) Inspection {
@@ -22,10 +22,17 @@ func (c *testCluster) inspectGroup(name string) Inspection {
 // losePromotedNode leaves east-2 as the only running replica, reset before it has received anything of the new epoch.
 // It returns the count of "key".
 func (c *testCluster) losePromotedNode() (confirmedCount uint64) {
-	return c.loseFirstNodeOfEpoch(func() { c.announcePromotion("east-1", "east-2") })
+	return c.loseFirstNodeOfEpoch(func() {
+		c.announcePromotion("east-1", "east-2")
+		c.promoteReplica("east-1")
+	})
 }
 
-func (c *testCluster) loseFirstNodeOfEpoch(suspendReplicas func()) (confirmedCount uint64) {
+func (c *testCluster) promoteReplica(name string) {
+	require.NoError(c.t, c.nodes[name].host.PromoteReplica(c.t.Context(), testGroup, 0))
+}
+
+func (c *testCluster) loseFirstNodeOfEpoch(beginEpoch func()) (confirmedCount uint64) {
 	c.waitForPreferredLeader(fiveVoters...)
 	c.writeRows("east-1", "row", 40, 4<<10)
 	c.write("east-1", "key", AllSites)
@@ -37,8 +44,7 @@ func (c *testCluster) loseFirstNodeOfEpoch(suspendReplicas func()) (confirmedCou
 	c.crash("west-1", "west-2", "witness-1")
 	c.start("east-1")
 	c.setReplicas("east-1", "east-2")
-	suspendReplicas()
-	require.NoError(c.t, c.nodes["east-1"].host.PromoteReplica(c.t.Context(), testGroup, 0))
+	beginEpoch()
 	c.resetReplica("east-1")
 	c.waitUntil("east-2 is superseded", func() bool { return errors.Is(partner.getStatus().Failure, ErrResetRequired) })
 	c.crash("east-1")
@@ -135,24 +141,59 @@ func TestUnusableSupersededStateIsNotReported(t *testing.T) {
 	}
 }
 
-// A rollback begins its epoch without an announcement.
-func TestStateBeforeARollbackIsNotReported(t *testing.T) {
+func TestSupersededStateOutlastsAnUnannouncedPromotion(t *testing.T) {
 	c := startTestCluster(t, fiveVoters, false)
-	c.loseFirstNodeOfEpoch(func() { c.suspend("east-1") })
+	confirmedCount := c.loseFirstNodeOfEpoch(func() {
+		c.suspend("east-1")
+		c.promoteReplica("east-1")
+	})
 	c.resetReplica("east-2")
-	require.Equal(t, initialEntry.index, c.inspectGroup("east-2").LastIndex)
+	c.promoteSupersededState(confirmedCount)
 }
 
-func TestKnownBugUnannouncedPromotionEmptiesThePartner(t *testing.T) {
-	c := startTestCluster(t, fiveVoters, false)
-	c.loseFirstNodeOfEpoch(func() { c.suspend("east-1") })
-	expectedIndex := c.inspectGroup("east-2").LastIndex
-	c.resetReplica("east-2")
-	var violation error
-	if index := c.inspectGroup("east-2").LastIndex; index < expectedIndex {
-		violation = fmt.Errorf("the only surviving replica offers index %d, expected %d", index, expectedIndex)
+// rollBack installs a copy of the node's own database as a backup. The replica must be suspended.
+func (c *testCluster) rollBack(name string) {
+	const backupID = 1
+	node := c.nodes[name]
+	require.NoError(c.t, node.group.Load().store.view(0, func(database *pebble.DB) error {
+		snapshot := database.NewSnapshot()
+		defer snapshot.Close()
+		rows, _, err := readRows(snapshot, nil)
+		return errors.Join(err, node.group.Load().writeRestoredRows(&consensuspb.RestoreChunk{BackupId: backupID, Last: true}, rows))
+	}))
+	_, err := node.host.installBackup(c.t.Context(), 0, &consensuspb.InstallRequest{Group: uint32(testGroup), BackupId: backupID})
+	require.NoError(c.t, err)
+}
+
+func TestStateBeforeARollbackIsNotReported(t *testing.T) {
+	t.Parallel()
+	for name, beginEpoch := range map[string]func(c *testCluster){
+		"unannounced": func(c *testCluster) {
+			c.suspend("east-1")
+			c.rollBack("east-1")
+		},
+		"announced": func(c *testCluster) {
+			c.announcePromotion("east-1", "east-2")
+			c.rollBack("east-1")
+		},
+		"missed, and followed by a promotion": func(c *testCluster) {
+			c.crash("east-2")
+			c.suspend("east-1")
+			c.rollBack("east-1")
+			c.resetReplica("east-1")
+			c.read("east-1", "key")
+			c.suspend("east-1")
+			c.promoteReplica("east-1")
+			c.start("east-2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, fiveVoters, false)
+			c.loseFirstNodeOfEpoch(func() { beginEpoch(c) })
+			c.resetReplica("east-2")
+			require.Equal(t, initialEntry.index, c.inspectGroup("east-2").LastIndex)
+		})
 	}
-	testenv.ExpectBug(t, "N1029", violation)
 }
 
 func TestAbandonedLineageIsNotReported(t *testing.T) {

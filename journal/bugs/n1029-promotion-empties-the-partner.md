@@ -33,5 +33,6 @@ generation may have the higher term, and would have outranked every later entry.
 
 **Tests.** `TestSupersededStateSurvivesTheLossOfThePromotedNode`, `TestPromotionOfASupersededStateSurvivesCrashes`, `TestUnusableSupersededStateIsNotReported` and `TestAbandonedLineageIsNotReported`.
 
-**Still open in part.** The first version also kept the state that a rollback had discarded: [N1050](n1050-restore-undid-a-rollback.md). A log is now kept only after an announcement, and in format version 5.
-So a replica that missed the announcement still needs the manual steps. `TestKnownBugUnannouncedPromotionEmptiesThePartner` shows that.
+**Which states are offered.** The first version also offered the state that a rollback had discarded: [N1050](n1050-restore-undid-a-rollback.md). The second kept a log only after an announcement, and after the finalization,
+which left the manual steps to a replica that was down during the command. Now every reset keeps its log, and the epoch's nonce says which generations it continues. `TestSupersededStateOutlastsAnUnannouncedPromotion` covers that replica.
+Version 4 keeps no log and sends no nonce, so the manual steps remain for its nodes.
