@@ -460,6 +460,7 @@ paths:
       summary: Collect garbage and compact now (administrators only)
       parameters:
         - {name: delete_kept, in: query, schema: {type: boolean}, description: Also delete the copies that kept_count counts. Refused while a pending salvage has begun and has not been declared finished.}
+        - {name: accept_data_loss, in: query, schema: {type: boolean}, description: "With delete_kept, give up a salvage that has not finished."}
       responses:
         "200":
           description: The collection has ended.

@@ -21,6 +21,12 @@ func (c *Client) DeleteKeptCopies(ctx context.Context) (*api.CollectionReport, e
 	return callAPI[api.CollectionReport](ctx, c, request{method: http.MethodPost, path: "admin/gc", query: url.Values{"delete_kept": {"true"}}, holdTime: longHoldTime}, nil)
 }
 
+// AbandonSalvage is DeleteKeptCopies even if a pending salvage has begun. That stays pending if the call fails.
+func (c *Client) AbandonSalvage(ctx context.Context) (*api.CollectionReport, error) {
+	query := url.Values{"delete_kept": {"true"}, "accept_data_loss": {"true"}}
+	return callAPI[api.CollectionReport](ctx, c, request{method: http.MethodPost, path: "admin/gc", query: query, holdTime: longHoldTime}, nil)
+}
+
 // CheckCopies checks every record against its copies, and with verify against all their bytes. It requires
 // an administrator. A check that is interrupted starts again, unless it has already visited a problem.
 func (c *Client) CheckCopies(ctx context.Context, verify bool, visit func(*api.FsckProblem) error) (*api.FsckSummary, error) {

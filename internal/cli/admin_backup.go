@@ -102,18 +102,32 @@ func printRecoveryStatus(output io.Writer, status *api.ClusterStatus) {
 	}
 }
 
+// isAwaitingSecondVoter reports whether group is on one disk, and a running replica is about to copy it.
+func isAwaitingSecondVoter(group api.GroupStatus) bool {
+	counts := map[string]int{}
+	for _, replica := range group.Replicas {
+		counts[replica.State]++
+	}
+	return counts[api.ReplicaVoter] < 2 && counts[api.ReplicaJoining] > 0
+}
+
 // waitForRestoreCheck returns the number of restored objects that have no copy.
 func waitForRestoreCheck(in *invocation) (unreadableCount int64, err error) {
 	ctx, cancel := context.WithTimeout(in.ctx, restoreCheckTimeout)
 	defer cancel()
-	for lastReadableTime := time.Now(); ; {
+	for lastReadableTime, lastIntactTime := time.Now(), time.Now(); ; {
 		status, err := in.client.GetClusterStatus(ctx)
+		if err == nil && !slices.ContainsFunc(status.Groups, func(group api.GroupStatus) bool { return group.MetadataLost }) {
+			lastIntactTime = time.Now()
+		}
 		switch {
 		case isRefusal(err):
 			return 0, err
+		case err == nil && time.Since(lastIntactTime) > unreadableTimeout:
+			return 0, fmt.Errorf("a group has stopped again: %s", strings.Join(status.Problems, "; "))
 		case err != nil || status.Recovery == nil:
 			lastReadableTime = time.Now()
-		case status.Recovery.UnreadableCount == 0 && !status.Recovery.Checking:
+		case status.Recovery.UnreadableCount == 0 && !status.Recovery.Checking && !slices.ContainsFunc(status.Groups, isAwaitingSecondVoter):
 			return 0, nil
 		case status.Recovery.UnreadableCount == 0:
 			lastReadableTime = time.Now()

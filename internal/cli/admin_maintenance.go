@@ -80,13 +80,10 @@ func newAdminGCCommand() *cobra.Command {
 		return nil
 	}
 	command.RunE = runWithClient(func(in *invocation) error {
-		if *acceptDataLoss {
-			if err := in.client.FinishSalvage(in.ctx); err != nil {
-				return err
-			}
-		}
 		collect := in.client.CollectGarbage
-		if *deleteKept {
+		if *acceptDataLoss {
+			collect = in.client.AbandonSalvage
+		} else if *deleteKept {
 			collect = in.client.DeleteKeptCopies
 		}
 		report, err := collect(in.ctx)

@@ -17,7 +17,11 @@ func (h *handler) collectGarbage(c *call) (*api.CollectionReport, error) {
 	if err != nil {
 		return nil, err
 	}
-	return h.recovery.CollectGarbage(c.Context(), deleteKept)
+	acceptDataLoss, err := c.parseBoolean("accept_data_loss")
+	if err != nil {
+		return nil, err
+	}
+	return h.recovery.CollectGarbage(c.Context(), deleteKept, acceptDataLoss)
 }
 
 func (h *handler) streamFsck(c *call) error {

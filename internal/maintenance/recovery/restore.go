@@ -39,9 +39,7 @@ func chooseRestoreSource(v topology.View, group consensus.GroupID) (source topol
 	if replicas = slices.DeleteFunc(replicas, lacksDatabase); len(replicas) == 0 {
 		return source, 0, rpc.Errorf(rpc.NotReady, "no replica of %s with a database answers", topology.FormatGroup(group))
 	}
-	return slices.MaxFunc(replicas, func(a, b topology.Replica) int {
-		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
-	}), highestTerm, nil
+	return slices.MaxFunc(replicas, topology.CompareLogs), highestTerm, nil
 }
 
 // IsControlGroupLost reports whether the current cluster map has been lost from every replica, and with it the

@@ -219,14 +219,15 @@ func copyKeptBlob(ctx context.Context, objects *object.Service, bucket *clusterp
 }
 
 // CollectGarbage is maintenance.Collect. It deletes no kept copy while a restored record or an unfinished salvage may need one.
-func (s *Service) CollectGarbage(ctx context.Context, deleteKept bool) (*api.CollectionReport, error) {
+// acceptDataLoss gives up that salvage.
+func (s *Service) CollectGarbage(ctx context.Context, deleteKept, acceptDataLoss bool) (*api.CollectionReport, error) {
 	if deleteKept {
 		if err := s.waitForCheck(ctx); err != nil {
 			return nil, err
 		}
 		if clusterMap, err := s.objects.RefreshMap(ctx); err != nil {
 			return nil, err
-		} else if clusterMap.IsSalvageStarted() {
+		} else if clusterMap.IsSalvageStarted() && !acceptDataLoss {
 			return nil, rpc.Errorf(rpc.Conflict, "a salvage has not finished, and the kept copies may be the only ones of confirmed writes; "+
 				"repeat 'mobula admin salvage', or pass --accept-data-loss")
 		}

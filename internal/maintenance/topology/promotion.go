@@ -48,8 +48,7 @@ func planPromotion(survivors []Replica) (promotion, error) {
 		return preference
 	}
 	best := promotion{Replica: slices.MaxFunc(survivors, func(a, b Replica) int {
-		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex),
-			cmp.Compare(getPreference(a), getPreference(b)), cmp.Compare(a.Node, b.Node))
+		return cmp.Or(CompareLogs(a, b), cmp.Compare(getPreference(a), getPreference(b)), cmp.Compare(a.Node, b.Node))
 	})}
 	for _, s := range survivors {
 		best.highestTerm = max(best.highestTerm, s.Term)

@@ -185,7 +185,51 @@ func (v View) DescribeStop(group consensus.GroupID) (description string, isLost 
 		!slices.ContainsFunc(replicas, func(s Replica) bool { return s.LastIndex > EmptyLogIndex || s.Failure != "" }) {
 		return "metadata was lost or rolled back: every replica is empty, and a node has a mark; run 'mobula admin restore'", true
 	}
+	if !isLost && v.hasLostElectableLog(group) {
+		return "no voter that answers has the group's current log; start the other replicas, or run 'mobula admin restore'", true
+	}
 	return description, isLost
+}
+
+// hasLostElectableLog reports whether group cannot elect a leader among the replicas that answer although no mark
+// shows a loss. That follows the loss of the only voter of a new epoch.
+func (v View) hasLostElectableLog(group consensus.GroupID) bool {
+	replicas := v.ListReplicas(group)
+	// Such a replica is about to report its log, or may have it on a disk that recovers.
+	isStarting := func(id rpc.NodeID) bool {
+		replica := v.Reports[id].FindReplica(uint32(group))
+		return v.Reports[id] != nil && (replica == nil || replica.Failure != "")
+	}
+	followsLeader := func(replica Replica) bool { return replica.Leader != 0 }
+	if len(replicas) == 0 || slices.ContainsFunc(v.GetReplicas(group), isStarting) || slices.ContainsFunc(replicas, followsLeader) {
+		return false
+	}
+	best := slices.MaxFunc(replicas, CompareLogs)
+	logGeneration, _ := consensus.SplitTerm(best.LastTerm)
+	if slices.ContainsFunc(replicas, func(replica Replica) bool {
+		generation, _ := consensus.SplitTerm(replica.Term)
+		return generation > logGeneration
+	}) {
+		return true
+	}
+	// Only a learner may have the log. A voter whose probe has found it votes for no other replica, and the learner does not campaign.
+	blockedCount := 0
+	for _, id := range rpc.ConvertIDs[rpc.NodeID](best.Voters) {
+		switch voter := v.Reports[id].FindReplica(uint32(group)); {
+		case voter == nil && len(best.Voters) == 1:
+			blockedCount++
+		case voter == nil || CompareLogs(Replica{ReplicaReport: voter}, best) == 0:
+			return false
+		case voter.Recovering:
+			blockedCount++
+		}
+	}
+	return !best.NeedsSnapshot && blockedCount > 0 && 2*blockedCount >= len(best.Voters)
+}
+
+// CompareLogs is Raft's order of two logs.
+func CompareLogs(a, b Replica) int {
+	return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
 }
 
 // ListSilentHosts names the metadata nodes that did not answer, and that may have a replica of group.
