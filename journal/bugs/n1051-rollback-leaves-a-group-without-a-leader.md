@@ -23,7 +23,8 @@ The first guess, that all replicas were empty, is only the earliest part of the 
 **Cost.** With `--no-salvage`, the command ends after one snapshot of each group. With a salvage it already waited for all replicas.
 
 **Result.** On real processes, the installing node lost its disk at the first reset of a peer, at the first learner, and at the first snapshot, for shards and for the control group.
-No such rollback exited with 0. Each time the status asked for a restore, which returned all 24 saved objects and none of the 24 undone ones.
+No such rollback exited with 0. Each time the status asked for a restore. In five runs that returned all 24 saved objects and none of the 24 undone ones.
+In the sixth, the control group was lost before any shard had returned, so the status then asked to repeat the rollback.
 If the disk is lost before the group's first election, the rollback fails only at its timeout of 100 s.
 
 **Tests.** `TestGroupWithoutAnElectableLogIsLost` and `TestRestoreWaitsForASecondVoter`.
