@@ -21,6 +21,7 @@ import (
 	"crypto/hmac"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -40,6 +41,13 @@ var MarksMethod = rpc.NewMethod[consensuspb.MarkReport, consensuspb.MarkList]("c
 // NewLowestMark returns the mark of a node that knows only that group has committed some entry.
 func NewLowestMark(group GroupID) *consensuspb.Mark {
 	return &consensuspb.Mark{Group: uint32(group), Term: initialEntry.term, Index: initialEntry.index + 1}
+}
+
+// NewHaltingReport returns a request of MarksMethod whose mark no history of term has, so that its receiver halts group.
+// That is the only way to halt one of format version 4. The caller must be in the control plane, and site a data site.
+func NewHaltingReport(group GroupID, term uint64, holder, site string) *consensuspb.MarkReport {
+	mark := &consensuspb.Mark{Group: uint32(group), Term: term, Index: math.MaxUint64}
+	return &consensuspb.MarkReport{Holder: holder, Site: site, Marks: []*consensuspb.Mark{mark}, Linearizable: true, LacksStore: true}
 }
 
 // GetConfirmedEntry returns the last entry that this replica has confirmed to a proposer as durable in every data site.

@@ -297,6 +297,7 @@ func (s *Service) endJobsOfOtherShards(ctx context.Context, r *restoration) {
 }
 
 // suspendGroups returns the final state of the groups that r replaces, and the latest map that a gateway then knows.
+// Those that need a halt keep running.
 func (s *Service) suspendGroups(ctx context.Context, r *restoration, backup *api.Backup,
 ) (v topology.View, knownMap *cluster.Map, err error) {
 	if r.isRollback {
@@ -322,7 +323,7 @@ func (s *Service) suspendGroups(ctx context.Context, r *restoration, backup *api
 		}
 	}
 	s.endJobsOfOtherShards(ctx, r)
-	v = topology.ReadView(ctx, s.member, r.Map, r.groups)
+	v = topology.ReadView(ctx, s.member, r.Map, slices.DeleteFunc(slices.Clone(r.groups), r.needsHalt))
 	if knownMap = s.member.CollectKnownMap(ctx); r.isRollback {
 		err = r.fence.checkCoverage(v, knownMap, backup)
 	}
@@ -363,7 +364,10 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 		if rpc.GetCode(err) == rpc.Conflict { // The node has not received the backup, so this attempt has changed no group.
 			return errors.Join(err, s.removeLockFence(ctx, r.fence.id, r.fence.sentShards...))
 		}
-		if groups = groups[1:]; err == nil {
+		groups = groups[1:]
+	}
+	if err == nil && (len(groups) < len(r.groups) || slices.ContainsFunc(groups, r.needsHalt)) {
+		if err = s.haltShards(ctx, r); err == nil {
 			v = topology.ReadView(ctx, s.member, r.Map, groups)
 		}
 	}
