@@ -604,6 +604,7 @@ paths:
   /admin/keys/resume:
     post:
       summary: End the suspension of access keys (administrators only)
+      description: If the recovery may have undone revocations, `all` and `user` get 409.
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/KeySelection"}}}

@@ -18,14 +18,14 @@ A restore of shards alone, or a forced removal while the control group has a quo
 | --- | --- |
 | A command that joins as a control node and adds a key | Needs a working control group, which is what is lost. |
 | A client certificate for the API | Gateways may serve plain HTTP, or sit behind a proxy that ends TLS. |
-| A key whose secret is derived from `control.key` and its own ID | Built. It needs no map and no running node. It cannot be revoked, so it expires after 24 hours; its holder could issue another anyway. |
+| A key whose secret is derived from `control.key` and its own ID | Built. It needs no map and no running node. It expires after 24 hours. |
 
 Requiring that key for every recovery was rejected, because the documented procedure with `administrator.toml` is safe while that key is valid.
 Its revocation sets a flag in the settings, which every node saves with the topology. So the flag survives the loss of all metadata and gateway disks, as long as one storage node does.
 
 ## What remains
 
-A survivor that was cut off during a revocation cannot know of it, and accepts that administrator's key for the forced removal (N440). Only requiring the issued key would close that.
+That left a survivor that had missed a revocation, and `key resume --all`. See [N440](bugs/n440-recovery-accepted-a-revoked-key.md) and [N316](bugs/n316-forced-removal-revives-keys.md).
 
 The choice of an administrator's key was part of a version 3 command, and was first deleted with the rest. A control replica that replayed such a command after the upgrade
 would then have deleted a key that the others kept. It is back for those commands alone, in `backup_version3.go`.

@@ -26,9 +26,9 @@ func newCertificateCommand() *cobra.Command {
 	issueNode := newCertificateSubcommand("issue-node NAME...", "Issue each storage node's own certificate", pki.IssueNodes)
 	issueNode.Args = cobra.MinimumNArgs(1)
 	issueNode.Long = "Write node-NAME.crt and node-NAME.key, unless a valid pair exists. Copy both to that node only.\n" +
-		"A running node uses them for its next connections, in place of the shared node.crt."
+		"A running node uses them for its next connections."
 	issueNode.Example = "  mobula admin cert issue-node --dir /etc/mobula east-storage-{1..600}"
-	rotate := newCertificateSubcommand("rotate-node", "Replace the storage nodes' shared key",
+	rotate := newCertificateSubcommand("rotate-node", "Replace the shared node.key of a cluster from before version 5",
 		func(directory string, _ []string) error { return pki.RotateNodeKey(directory) })
 	rotate.Long = "Replace node.key and node.crt. Copy both to each storage node that has no certificate of its own, and then run 'revoke-node'.\n" +
 		"Until then the old key stays valid."

@@ -65,7 +65,7 @@ func newInitCommand() *cobra.Command {
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(),
 			"Wrote the configuration of cluster %s to %s.\nCopy %s and ca.crt to every node.\n"+
-				"Give each node that only stores its own certificate: see 'mobula admin cert issue-node --help'.\n"+
+				"A node with only the storage role needs its own certificate: see 'mobula admin cert issue-node --help'.\n"+
 				"Copy control.crt and control.key to the other nodes, and secrets.key to the gateways only.\n"+
 				"Copy %s to the metadata nodes, which need it at their first start.\n%s\n"+
 				"Once the nodes run, source %s, set MOBULA_ENDPOINTS to a gateway's URL and run 'mobula admin status'.\n",

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -30,6 +31,9 @@ func (m *Member) ChangeAccess(ctx context.Context, change *clusterpb.AccessChang
 // isRevocation reports whether command only takes access away. It must be possible during the outage of a site.
 func isRevocation(command *clusterpb.Command) bool {
 	change := command.GetChangeAccess()
+	if _, isIssued := pki.ParseIssuedKey(command.GetRevokeAccessKey()); isIssued {
+		return false // A site that had missed this one would accept the key for a forced removal.
+	}
 	return command.GetRevokeAccessKey() != "" || change.GetDeleteGrant() != nil || change.GetDowngradeGrant() != nil || change.GetRemoveMember() != nil
 }
 

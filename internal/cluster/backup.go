@@ -84,7 +84,7 @@ func (m *Member) runKnownMapSaves() {
 		rows := append(current.listAmendingRows(), newSettingsRow(current.settings))
 		for index, row := range rows {
 			if key := row.GetAccessKey(); key != nil {
-				rows[index] = newAccessKeyRow(&clusterpb.AccessKey{Id: key.Id, UserId: key.UserId, IsSuspended: key.IsSuspended})
+				rows[index] = newAccessKeyRow(&clusterpb.AccessKey{Id: key.Id, UserId: key.UserId, IsSuspended: key.IsSuspended, IsVerified: key.IsVerified})
 			}
 		}
 		if err := writeDeltaFile(m.knownMapPath, &clusterpb.MapDelta{Version: current.version, Rows: rows}); err != nil {

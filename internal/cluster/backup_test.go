@@ -76,7 +76,7 @@ func TestRecoverySuspendsAllKeysButTheOperators(t *testing.T) {
 		newSettingsRow(&clusterpb.Settings{IsInitialKeyRevoked: true}), newUserRow(&clusterpb.User{Id: earlierID, Name: "bob"}),
 		newAccessKeyRow(&clusterpb.AccessKey{Id: "earlier", UserId: earlierID, CreatedUnixMs: 1}),
 	})
-	amended := saved.applyRows(saved.version, listSuspensions(saved, &clusterpb.CreateUser{
+	amended := saved.applyRows(saved.version, listSuspensions(saved, new(Map), &clusterpb.CreateUser{
 		User: &clusterpb.User{Id: laterID, Name: "bob", Administrator: true}, AccessKey: &clusterpb.AccessKey{Id: "later", UserId: laterID},
 	}))
 	require.True(t, amended.GetAccessKey("earlier").IsSuspended)
@@ -84,7 +84,7 @@ func TestRecoverySuspendsAllKeysButTheOperators(t *testing.T) {
 	require.Equal(t, "bob-30", amended.GetFirstAdministrator().Name)
 
 	initial := &clusterpb.CreateUser{User: NewInitialAdministrator(), AccessKey: &clusterpb.AccessKey{Id: "initial", UserId: AdministratorID}}
-	require.Nil(t, saved.applyRows(saved.version, listSuspensions(saved, initial)).GetAccessKey("initial"))
+	require.Nil(t, saved.applyRows(saved.version, listSuspensions(saved, new(Map), initial)).GetAccessKey("initial"))
 }
 
 func TestAmendedBackupKeepsTheLaterHostsOfADrainedNodesReplicas(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -62,13 +63,16 @@ func executeCommand(m *Map, version uint64, command *clusterpb.Command) ([]*clus
 	case *clusterpb.Command_SetObjectLock:
 		return setObjectLock(m, operation.SetObjectLock)
 	case *clusterpb.Command_CreateUser:
+		if command.FormatVersion >= format.Version5 {
+			newID = computeUserID(m, operation.CreateUser.GetAccessKey())
+		}
 		return createUser(m, newID, operation.CreateUser)
 	case *clusterpb.Command_DeleteUser:
 		return deleteUser(m, operation.DeleteUser)
 	case *clusterpb.Command_AddAccessKey:
 		return addAccessKey(m, operation.AddAccessKey)
 	case *clusterpb.Command_RevokeAccessKey:
-		return revokeAccessKey(m, operation.RevokeAccessKey)
+		return revokeAccessKey(m, command)
 	case *clusterpb.Command_ResumeKeys:
 		return resumeKeys(m, operation.ResumeKeys)
 	case *clusterpb.Command_SetSalvagePending:
@@ -331,13 +335,6 @@ func addAccessKey(m *Map, key *clusterpb.AccessKey) ([]*clusterpb.Row, error) {
 	return []*clusterpb.Row{row}, nil
 }
 
-func revokeAccessKey(m *Map, id string) ([]*clusterpb.Row, error) {
-	if m.accessKeys[id] == nil {
-		return nil, rpc.Errorf(rpc.Absent, "access key %q does not exist", id)
-	}
-	return deleteAccessKeys(m, []*clusterpb.AccessKey{m.accessKeys[id]})
-}
-
 // deleteAccessKeys refuses to leave the cluster without an administrator's key that can change it. The rows carry no secret.
 func deleteAccessKeys(m *Map, keys []*clusterpb.AccessKey) ([]*clusterpb.Row, error) {
 	var rows []*clusterpb.Row
@@ -345,7 +342,7 @@ func deleteAccessKeys(m *Map, keys []*clusterpb.AccessKey) ([]*clusterpb.Row, er
 		rows = append(rows, markDeleted(newAccessKeyRow(&clusterpb.AccessKey{Id: key.Id})))
 	}
 	for _, key := range m.accessKeys {
-		if m.users[key.UserId].GetAdministrator() && !key.IsReadOnly && !slices.Contains(keys, key) {
+		if m.canAdminister(key) && !slices.Contains(keys, key) {
 			return rows, nil
 		}
 	}

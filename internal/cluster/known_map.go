@@ -5,9 +5,14 @@ package cluster
 
 import (
 	"context"
+	"errors"
+	"math"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -17,6 +22,8 @@ var (
 	offerKnownMapMethod = rpc.NewMethod[clusterpb.MapDelta, clusterpb.MapCursor]("cluster.OfferKnownMap", rpc.Bulk)
 	// readKnownMapMethod returns the latest offer if it follows the cursor.
 	readKnownMapMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadKnownMap", rpc.Bulk)
+	// readCachedVersionMethod returns the version of the map that a node has read since its start, or 0.
+	readCachedVersionMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapCursor]("cluster.ReadCachedVersion", rpc.Control)
 )
 
 // latestMap keeps the delta with the highest version. It is safe for concurrent use.
@@ -92,4 +99,38 @@ func (m *Member) CollectKnownMap(ctx context.Context) *Map {
 		}
 	}
 	return new(Map).applyRows(offers.delta.Version, offers.delta.Rows)
+}
+
+func (m *Member) serveCachedVersion() {
+	readCachedVersionMethod.Handle(m.transport, func(context.Context, rpc.NodeID, *clusterpb.MapCursor) (*clusterpb.MapCursor, error) {
+		if m.GetMapAge() == math.MaxInt64 {
+			return &clusterpb.MapCursor{}, nil
+		}
+		return &clusterpb.MapCursor{Version: m.GetMap().version}, nil
+	})
+}
+
+// IsKnownMapComplete reports whether known has every revocation that the stopped control group has confirmed. The
+// gateway that confirmed one has it in memory, unless it has restarted and could not read the map since. A saved map
+// proves nothing, because its disk may be old. The result is false before format version 5.
+func (m *Member) IsKnownMapComplete(ctx context.Context, known *Map) bool {
+	if format.GetActive() < format.Version5 || m.GetMap().version < max(known.version, 1) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
+	defer cancel()
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, gateway := range m.GetMap().ListNodes(clusterpb.Role_ROLE_GATEWAY) {
+		if gateway.State == clusterpb.NodeState_NODE_STATE_REMOVED {
+			continue
+		}
+		calls.Go(func() error {
+			cached, err := readCachedVersionMethod.Call(ctx, m.transport, rpc.NodeID(gateway.Id), &clusterpb.MapCursor{})
+			if err == nil && (cached.Version == 0 || cached.Version > known.version) {
+				return errors.New("the gateway may have confirmed a later change")
+			}
+			return err
+		})
+	}
+	return calls.Wait() == nil
 }

@@ -140,6 +140,7 @@ func NewMember(config MemberConfig) (*Member, error) {
 	m.storeView(&view{clusterMap: &Map{}}, new(Map).applyRows(0, config.Cluster.buildTopologyRows()), nil)
 	m.router = consensus.NewRouter(m.transport, func(group consensus.GroupID) []rpc.NodeID { return m.GetTopology().GetReplicas(group) })
 	m.announceIdentity(false)
+	m.serveCachedVersion()
 	if err := m.prepareDiscovery(config.Seeds); err != nil {
 		return nil, err
 	}

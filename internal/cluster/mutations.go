@@ -151,12 +151,6 @@ func (m *Member) addKey(ctx context.Context, key *clusterpb.AccessKey) (*cluster
 	return m.getCreatedKey(outcome, key, key.UserId)
 }
 
-// RevokeAccessKey fails with Conflict for the last access key of any administrator.
-// Another gateway accepts the key until the change reaches it.
-func (m *Member) RevokeAccessKey(ctx context.Context, id string) error {
-	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_RevokeAccessKey{RevokeAccessKey: id}})
-}
-
 // SetNodeState drains, reactivates or removes a node. Removal is final, and fails with Conflict
 // while the node has a Raft replica. The caller fences the shards and moves the node's copies.
 func (m *Member) SetNodeState(ctx context.Context, id rpc.NodeID, state clusterpb.NodeState) error {

@@ -1,7 +1,8 @@
 package cluster
 
 // A recovery of the control group may undo revocations that no running node has seen. So it suspends every access key
-// in the entry that recovers the group, except the key of the administrator who runs it.
+// in the entry that recovers the group, except the key of the administrator who runs it. An administrator must name
+// each key to resume it, unless the recovery has verified that it undoes no revocation.
 
 import (
 	"cmp"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/format"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -48,11 +50,13 @@ func isInitialKey(key *clusterpb.AccessKey) bool {
 }
 
 // listSuspensions returns the rows that suspend the keys of saved, and add the operator's if saved lacks it.
-func listSuspensions(saved *Map, operator *clusterpb.CreateUser) (rows []*clusterpb.Row) {
+// complete has the keys that no confirmed command has revoked, or none if those are unknown.
+func listSuspensions(saved, complete *Map, operator *clusterpb.CreateUser) (rows []*clusterpb.Row) {
 	for _, key := range saved.accessKeys {
 		if key.Id != operator.GetAccessKey().GetId() {
 			key = proto.CloneOf(key)
-			key.IsSuspended = true
+			last := complete.accessKeys[key.Id]
+			key.IsSuspended, key.IsVerified = true, last != nil && !needsNaming(last)
 			rows = append(rows, newAccessKeyRow(key))
 		}
 	}
@@ -73,7 +77,13 @@ func (s *stateMachine) amendAccess(batch *pebble.Batch, amendment *clusterpb.Bac
 	if !amendment.SuspendsKeys {
 		return nil
 	}
-	known, settings := new(Map).applyRows(0, amendment.Known.GetRows()), proto.CloneOf(s.working.settings)
+	known := new(Map).applyRows(amendment.Known.GetVersion(), amendment.Known.GetRows())
+	complete, settings := new(Map), proto.CloneOf(s.working.settings)
+	// listRevocations repeats only those of a successor.
+	if amendment.IsKnownComplete && known.isSuccessorOf(s.working) {
+		complete = known
+	}
+	addRevokedIssuedKeys(settings, known.settings.GetRevokedIssuedKeys()...)
 	settings.IsSalvagePending = settings.IsSalvagePending || amendment.NeedsSalvage
 	settings.IsInitialKeyRevoked = settings.IsInitialKeyRevoked || known.settings.GetIsInitialKeyRevoked()
 	rows := []*clusterpb.Row{newSettingsRow(settings)}
@@ -85,7 +95,32 @@ func (s *stateMachine) amendAccess(batch *pebble.Batch, amendment *clusterpb.Bac
 	if err := s.writeRows(batch, s.working.version, rows); err != nil {
 		return err
 	}
-	return s.writeRows(batch, s.working.version, listSuspensions(s.working, amendment.Operator))
+	if err := s.writeRows(batch, s.working.version, listSuspensions(s.working, complete, amendment.Operator)); err != nil {
+		return err
+	}
+	return s.recordInitialKeyRevocability(batch)
+}
+
+// isInitialKeyRevocable reports whether the cluster would keep an administrator without the initial key.
+func (m *Map) isInitialKeyRevocable() bool {
+	for _, key := range m.accessKeys {
+		if m.canAdminister(key) && !isInitialKey(key) {
+			return true
+		}
+	}
+	return false
+}
+
+// recordInitialKeyRevocability follows a change of the keys, and the first command of format version 5.
+func (s *stateMachine) recordInitialKeyRevocability(batch *pebble.Batch) error {
+	if s.formatVersion < format.Version5 {
+		return nil
+	}
+	settings := proto.CloneOf(s.working.settings)
+	if settings.IsInitialKeyRevocable = s.working.isInitialKeyRevocable(); proto.Equal(settings, s.working.settings) {
+		return nil
+	}
+	return s.writeRows(batch, s.working.version, []*clusterpb.Row{newSettingsRow(settings)})
 }
 
 // recordInitialKeyRevocation follows a command that may have deleted the initial key, and the first one of format
@@ -100,7 +135,21 @@ func (s *stateMachine) recordInitialKeyRevocation(batch *pebble.Batch) error {
 	return s.writeRows(batch, s.working.version, []*clusterpb.Row{newSettingsRow(settings)})
 }
 
-func isKeyDeletion(row *clusterpb.Row) bool { return row.Deleted && row.GetAccessKey() != nil }
+func isKeyRow(row *clusterpb.Row) bool { return row.GetAccessKey() != nil }
+
+func isKeyDeletion(row *clusterpb.Row) bool { return row.Deleted && isKeyRow(row) }
+
+// CanRecover reports whether this gateway cannot have missed a confirmed revocation of the key id. An issued key's
+// needs both sites. The initial key's needs another administrator's key, whose creation needs both sites. That says
+// nothing to a site that has been removed, so the operator must also have given this gateway administrator.toml.
+func (m *Member) CanRecover(id string) bool {
+	if _, isIssued := pki.ParseIssuedKey(id); isIssued {
+		return true
+	}
+	initial := m.config.Administrator
+	return initial != nil && initial.AccessKey == id && !m.GetMap().isInitialKeyRevocable() &&
+		!m.GetTopology().settings.GetIsInitialKeyRevocable()
+}
 
 // CheckRecoveryKey fails for a key whose revocation or suspension is known, although the cached map may lack it.
 // It is for a gateway that cannot read the current map. known is GetKnownMap or CollectKnownMap.
@@ -145,18 +194,31 @@ func resumeKeys(m *Map, selection *clusterpb.KeySelection) (rows []*clusterpb.Ro
 	if selection.KeyId != "" && m.accessKeys[selection.KeyId] == nil {
 		return nil, rpc.Errorf(rpc.Absent, "access key %.80q does not exist", selection.KeyId)
 	}
-	for _, key := range m.ListSuspendedKeys() {
-		if cmp.Or(selection.KeyId, key.Id) == key.Id && cmp.Or(selection.UserId, key.UserId) == key.UserId {
-			key = proto.CloneOf(key)
-			key.IsSuspended = false
-			rows = append(rows, newAccessKeyRow(key))
-		}
+	for _, key := range m.selectSuspendedKeys(selection) {
+		key = proto.CloneOf(key)
+		key.IsSuspended, key.IsVerified = false, false
+		rows = append(rows, newAccessKeyRow(key))
 	}
 	return rows, nil
 }
 
-// ResumeKeys ends the suspension of the selected keys.
+func (m *Map) selectSuspendedKeys(selection *clusterpb.KeySelection) []*clusterpb.AccessKey {
+	return slices.DeleteFunc(m.ListSuspendedKeys(), func(key *clusterpb.AccessKey) bool {
+		return cmp.Or(selection.KeyId, key.Id) != key.Id || cmp.Or(selection.UserId, key.UserId) != key.UserId
+	})
+}
+
+// needsNaming reports whether a recovery may have undone the revocation of key.
+func needsNaming(key *clusterpb.AccessKey) bool { return key.IsSuspended && !key.IsVerified }
+
+// ResumeKeys ends the suspension of the selected keys. It fails with Conflict if the cached map has one among them
+// that may have been revoked, unless selection names it.
 func (m *Member) ResumeKeys(ctx context.Context, selection *clusterpb.KeySelection) error {
+	if selection.KeyId == "" && slices.ContainsFunc(m.GetMap().selectSuspendedKeys(selection), needsNaming) {
+		return rpc.Errorf(rpc.Conflict, "the recovery may have undone revocations, so each key must be named: "+
+			"repeat those of keys, grants and memberships, see 'mobula admin key ls --suspended', "+
+			"and run 'mobula admin key resume ACCESS_KEY...' for the valid ones")
+	}
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_ResumeKeys{ResumeKeys: selection}})
 }
 

@@ -175,7 +175,7 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 			return nil, err
 		}
 	}
-	isUpgrade := s.formatVersion < format.Version4
+	previousFormat := s.formatVersion
 	if err := s.ratchetFormatVersion(batch, commandVersion); err != nil {
 		return nil, err
 	}
@@ -191,8 +191,13 @@ func (s *stateMachine) Apply(batch *pebble.Batch, _ uint64, encoded []byte) ([]b
 	if err := s.writeRows(batch, version, rows); err != nil {
 		return nil, err
 	}
-	if commandVersion >= format.Version4 && (isUpgrade || slices.ContainsFunc(rows, isKeyDeletion)) {
+	if commandVersion >= format.Version4 && (previousFormat < format.Version4 || slices.ContainsFunc(rows, isKeyDeletion)) {
 		if err := s.recordInitialKeyRevocation(batch); err != nil {
+			return nil, err
+		}
+	}
+	if previousFormat < format.Version5 || slices.ContainsFunc(rows, isKeyRow) {
+		if err := s.recordInitialKeyRevocability(batch); err != nil {
 			return nil, err
 		}
 	}

@@ -61,7 +61,7 @@ func TestRestoreFromReplicasOfAnEarlierSecretsKeyKeepsItsAdministrator(t *testin
 		f.StopNode(name)
 	}
 	require.NoError(t, node.WriteClusterFiles(replacement, clustertest.NewConfig(t, 1, func(name string) string { return f.GetConfig(name).ListenAddress })))
-	for _, name := range []string{"ca.crt", "ca.key", "node.crt", "node.key", "control.crt", "control.key", "secrets.key"} {
+	for _, name := range []string{"ca.crt", "ca.key", "control.crt", "control.key", "secrets.key"} {
 		require.NoError(t, os.Rename(filepath.Join(replacement, name), filepath.Join(f.GetConfig("east-gateway-1").ConfigDirectory, name)))
 	}
 	for _, name := range f.ListNodeNames() {

@@ -1,7 +1,6 @@
 package maintenance_test
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // newFixtureWithKeptCopiesInEast undoes a write that east has confirmed alone, and adds west again.
@@ -99,18 +97,6 @@ func (f *fixture) revokeKeyAndLoseEast(id string) {
 	}
 }
 
-func TestKnownBugSurvivorAcceptsAKeyWhoseRevocationItHasMissed(t *testing.T) {
-	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
-	_, err := f.client.AddAccessKey(f.ctx, "")
-	require.NoError(t, err)
-	f.revokeKeyAndLoseEast(f.AccessKey)
-	var violation error
-	if _, err := f.newClient(f.WestURL).RemoveSite(f.ctx, "east", api.ChangeRequest{Force: true}); err == nil {
-		violation = errors.New("a revoked key has planned a forced removal")
-	}
-	testenv.ExpectBug(t, "N440", violation)
-}
-
 func TestForcedRemovalSuspendsAKeyWhoseRevocationItUndoes(t *testing.T) {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	key, west := f.CreateUser("alice"), f.GetGateway("west").Objects
@@ -128,4 +114,5 @@ func TestForcedRemovalSuspendsAKeyWhoseRevocationItUndoes(t *testing.T) {
 		require.NoError(c, err)
 		assert.True(c, clusterMap.GetAccessKey(key.Id).GetIsSuspended())
 	})
+	require.ErrorContains(t, west.Member.ResumeKeys(f.ctx, &clusterpb.KeySelection{}), "each key must be named")
 }

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/mobula-store/mobula/internal/testenv"
+	"github.com/stretchr/testify/require"
 )
 
-func TestKnownBugNewUserGetsTheIDOfARolledBackOne(t *testing.T) {
+func TestNewUserDoesNotGetTheIDOfARolledBackOne(t *testing.T) {
 	const userCount = 32
 	isLost := map[uint64]bool{}
 	f, _ := newFixtureWithLostBucket(t, func(f *fixture) {
@@ -15,11 +15,7 @@ func TestKnownBugNewUserGetsTheIDOfARolledBackOne(t *testing.T) {
 			isLost[f.CreateUser(fmt.Sprint("lost-", index)).UserId] = true
 		}
 	})
-	var violation error
-	for index := 0; index < userCount && violation == nil; index++ {
-		if id := f.CreateUser(fmt.Sprint("new-", index)).UserId; isLost[id] {
-			violation = fmt.Errorf("user ID %d was assigned twice", id)
-		}
+	for index := range userCount {
+		require.NotContains(t, isLost, f.CreateUser(fmt.Sprint("new-", index)).UserId)
 	}
-	testenv.ExpectBug(t, "N237", violation)
 }

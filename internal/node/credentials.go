@@ -50,5 +50,10 @@ func (n *Node) openStorageCertificate() (*pki.Source, error) {
 		n.logger.Warn("this node uses the shared node.key, with which it can pose as any storage node; see 'mobula admin cert issue-node --help'",
 			"issue_error", issueErr)
 	}
-	return pki.OpenStorageSource(directory, name, n.logger)
+	certificates, err := pki.OpenStorageSource(directory, name, n.logger)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("%w; run 'mobula admin cert issue-node --dir DIR %s' where ca.key is, "+
+			"and copy %[3]s.crt and %[3]s.key to %[4]s", err, name, pki.GetOwnName(name), directory), issueErr)
+	}
+	return certificates, nil
 }

@@ -72,16 +72,14 @@ func (n Name) loadPair(directory string) (*tls.Certificate, error) {
 	return &pair, nil
 }
 
-// WriteCertificates creates a cluster's CA, its nodes' certificates and its secrets key in directory.
+// WriteCertificates creates a cluster's CA, its control certificate and its secrets key in directory.
+// Each storage node needs a certificate of IssueNodes.
 func WriteCertificates(directory string) error {
 	err := issueCertificate(directory, Authority, nil, &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Mobula CA " + rand.Text()},
 		IsCA:    true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
 	})
 	if err != nil {
-		return err
-	}
-	if err := issueFromAuthority(directory, Node, newNodeTemplate()); err != nil {
 		return err
 	}
 	return IssueControl(directory)

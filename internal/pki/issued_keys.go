@@ -11,13 +11,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"regexp"
 	"strconv"
-	"strings"
 	"time"
 )
 
 const (
-	// IssuedKeyLifetime ends an issued key, which cannot be revoked.
+	// IssuedKeyLifetime ends an issued key.
 	IssuedKeyLifetime = 24 * time.Hour
 
 	// An ID is issuedKeyPrefix, the expiry in Unix seconds, issuedKeySeparator and random text.
@@ -27,6 +27,9 @@ const (
 	issuedSecretSize   = 20
 	issuedKeySalt      = "mobula issued access key"
 )
+
+var issuedKeyPattern = regexp.MustCompile(
+	fmt.Sprintf(`^%s([0-9]{1,10})%s[A-Z2-7]{%d}$`, issuedKeyPrefix, issuedKeySeparator, issuedRandomLength))
 
 // KeyIssuer issues and recognizes access keys. It is safe for concurrent use.
 type KeyIssuer struct{ scalar []byte }
@@ -62,11 +65,10 @@ func (i *KeyIssuer) DeriveSecret(id string) (string, error) {
 // ParseIssuedKey returns the expiry in id, if that has the form of an issued key. Only its secret shows that it was
 // issued.
 func ParseIssuedKey(id string) (expiry time.Time, isIssued bool) {
-	text, isIssued := strings.CutPrefix(id, issuedKeyPrefix)
-	if !isIssued {
+	match := issuedKeyPattern.FindStringSubmatch(id)
+	if match == nil {
 		return time.Time{}, false
 	}
-	text, _, _ = strings.Cut(text, issuedKeySeparator)
-	unixSeconds, err := strconv.ParseInt(text, 10, 64)
+	unixSeconds, err := strconv.ParseInt(match[1], 10, 64)
 	return time.Unix(unixSeconds, 0), err == nil
 }

@@ -1,7 +1,7 @@
 package pki
 
 // A storage node's own certificate, node-NAME.crt, names it, so its holder can act as no other node.
-// A node without one uses node.crt, which all such nodes share.
+// Up to version 4, a new cluster also got node.crt, which the storage nodes without their own certificate share.
 
 import (
 	"crypto/x509"
@@ -36,12 +36,17 @@ func GetNodeName(certificate *x509.Certificate) string {
 	return ""
 }
 
-// SelectStorageName returns a storage node's own certificate if directory has it, and otherwise the shared one.
+// SelectStorageName returns a storage node's own certificate, unless directory has only the shared one.
 func SelectStorageName(directory, node string) Name {
-	if _, err := os.Stat(GetOwnName(node).GetCertificatePath(directory)); errors.Is(err, fs.ErrNotExist) {
+	if GetOwnName(node).isAbsent(directory) && !Node.isAbsent(directory) {
 		return Node
 	}
 	return GetOwnName(node)
+}
+
+func (n Name) isAbsent(directory string) bool {
+	_, err := os.Stat(n.GetCertificatePath(directory))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 func listOwnNames(directory string) (names []Name, err error) {

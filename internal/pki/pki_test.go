@@ -17,6 +17,7 @@ var discardLogger = slog.New(slog.DiscardHandler)
 func createCluster(t *testing.T) (string, *Source) {
 	directory := t.TempDir()
 	require.NoError(t, WriteCertificates(directory))
+	require.NoError(t, issueFromAuthority(directory, Node, newNodeTemplate())) // As version 4 did.
 	require.NoError(t, IssueGateway(directory, []string{"S3.example.org", "127.0.0.1"}))
 	source, err := OpenNodeSource(directory, Node, discardLogger)
 	require.NoError(t, err)

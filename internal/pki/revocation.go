@@ -43,6 +43,13 @@ func replaceKey(directory string, name Name, authority *tls.Certificate, templat
 	return issueCertificate(directory, name, authority, template)
 }
 
+func explainAbsentSharedKey(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; only a cluster that version 4 or an earlier one has created has a shared key", err)
+	}
+	return err
+}
+
 // RotateNodeKey replaces node.key and node.crt with the next generation. Earlier ones stay valid until RevokeNodeKeys.
 func RotateNodeKey(directory string) error {
 	authority, err := Authority.loadPair(directory)
@@ -51,7 +58,7 @@ func RotateNodeKey(directory string) error {
 	}
 	previous, err := readCertificate(Node.GetCertificatePath(directory))
 	if err != nil {
-		return err
+		return explainAbsentSharedKey(err)
 	}
 	template := newNodeTemplate()
 	setGeneration(template, "", max(getGeneration(previous, ""), getGeneration(authority.Leaf, ""))+1)
@@ -81,7 +88,7 @@ func RevokeNodeKeys(directory string, nodes []string) error {
 	if len(nodes) == 0 {
 		current, err := Node.loadPair(directory)
 		if err != nil {
-			return err
+			return explainAbsentSharedKey(err)
 		}
 		generation := getGeneration(current.Leaf, "")
 		if generation < max(getGeneration(authority.Leaf, ""), 1) {

@@ -58,3 +58,17 @@ func TestRevocationOfOneNodeLeavesTheOthers(t *testing.T) {
 	require.NoError(t, performHandshake(t, reloadConfig(leaked), other.GetConfig()))
 	require.Equal(t, otherKey, other.GetConfig().Certificates[0].Leaf.RawSubjectPublicKeyInfo)
 }
+
+func TestNewClusterHasNoSharedKey(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, WriteCertificates(directory))
+	require.ErrorContains(t, RotateNodeKey(directory), "has a shared key")
+	require.ErrorContains(t, RevokeNodeKeys(directory, nil), "has a shared key")
+	require.NoError(t, IssueNodes(directory, []string{"a"}))
+	require.NoError(t, Renew(directory))
+	require.NoFileExists(t, Node.GetKeyPath(directory))
+	_, err := OpenStorageSource(directory, "a", discardLogger)
+	require.NoError(t, err)
+	_, err = OpenStorageSource(directory, "b", discardLogger)
+	require.ErrorContains(t, err, "node-b.crt")
+}

@@ -16,7 +16,9 @@ An offset of the IDs would break the comparisons of IDs with versions in a resto
 **User IDs** repeat too: on real processes, a new user listed a lost user's job and read its logs. A job is now visible only if its owner's name matches as well, at no cost.
 Skipping the IDs that jobs record was rejected, by reasoning: `admin user add` would read every job and need every shard, and a removed job's record has no owner ID.
 
-**Still open,** as part of K5. By reading, the new user's quota counts the lost one's intermediate outputs, a job that still runs has the new user's rights, and `stat` shows the commands of
-those outputs that the new user may read. A bucket's creation that is in progress during the rollback was not reproduced.
+That left the lost user's intermediate outputs, images and running jobs to the new one. So since format version 5, a user's ID is its creation time and 28 bits of its first key's random ID, in a range of its own.
+Both were in the command already, and no code compares a user's ID with a map version. Random bits alone would change which administrator is the first. The ID takes 9 bytes instead of 1 or 2 in a bucket's or job's record.
 
-**Tests.** `TestNewBucketDoesNotGetTheIDOfARolledBackOne`, `TestUserWithARepeatedIDSeesNoJobOfItsPredecessor`, `TestNewUserCanGetTheIDOfOneThatAnUnmarkedRollbackLost`.
+A bucket's creation that is in progress during the rollback was not reproduced.
+
+**Tests.** `TestNewBucketDoesNotGetTheIDOfARolledBackOne`, `TestUserWithARepeatedIDSeesNoJobOfItsPredecessor`, `TestNewUserDoesNotGetTheIDOfARolledBackOne`.

@@ -85,7 +85,12 @@ func TestBackupRestoresOneInstantAfterEveryMetadataDiskIsDestroyed(t *testing.T)
 			f.requireObjects(f.West)
 			alice := f.NewClient(client.Config{Endpoints: f.Status.Endpoints[west], AccessKey: credentials.AccessKey, SecretKey: credentials.SecretKey})
 			require.ErrorContains(t, alice.CreateBucket(ctx, "alice-runs"), "suspended")
-			f.runAdmin("key", "resume", "--user", "alice")
+			if restartsAll {
+				f.requireRefusal("each key must be named", "key", "resume", "--user", "alice")
+				f.runAdmin("key", "resume", credentials.AccessKey)
+			} else {
+				f.runAdmin("key", "resume", "--user", "alice")
+			}
 			require.NoError(t, alice.CreateBucket(ctx, "alice-runs"))
 			for chain := range chainCount {
 				var keys []string

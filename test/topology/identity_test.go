@@ -112,6 +112,7 @@ func TestNodeWithARevokedKeyCannotJoin(t *testing.T) {
 	}
 	revokedCommand, currentCommand := f.reserveNode("revoked", "storage"), f.reserveNode("current", "storage")
 	directory := currentCommand[slices.Index(currentCommand, "--config")+1]
+	issueSharedKey(t, directory)
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(directory)))
 	// Without the CA's key, the node uses the shared one.
 	require.NoError(t, os.Remove(pki.Authority.GetKeyPath(oldDirectory)))

@@ -76,7 +76,7 @@ func (f *topologyFixture) waitForKnownMaps() {
 
 // restoreAfterKeyRotation returns the errors of a request with a key that was revoked after the backup, and with its successor,
 // once all keys are resumed. Until then the revoked key must fail in any case.
-func (f *topologyFixture) restoreAfterKeyRotation(loseMetadata func()) (revokedErr, successorErr error) {
+func (f *topologyFixture) restoreAfterKeyRotation(isVerified bool, loseMetadata func()) (revokedErr, successorErr error) {
 	t, ctx, directory := f.t, f.t.Context(), f.t.TempDir()
 	revoked, err := f.East.CreateUser(ctx, api.User{Name: "alice"})
 	require.NoError(t, err)
@@ -92,27 +92,36 @@ func (f *topologyFixture) restoreAfterKeyRotation(loseMetadata func()) (revokedE
 		return f.NewClient(client.Config{Endpoints: f.Status.Endpoints[east], AccessKey: accessKey, SecretKey: secretKey}).CreateBucket(ctx, name)
 	}
 	require.Error(t, createBucket(revoked.AccessKey, revoked.SecretKey, "revoked"))
-	f.runAdmin("key", "resume", "--all")
+	arguments := []string{"key", "resume", "--all"}
+	if !isVerified {
+		suspended, err := f.East.ListSuspendedKeys(ctx)
+		require.NoError(t, err)
+		if len(suspended) > 0 {
+			f.requireRefusal("each key must be named", arguments...)
+			arguments[2] = suspended[0].AccessKey
+		}
+	}
+	f.runAdmin(arguments...)
 	return createBucket(revoked.AccessKey, revoked.SecretKey, "revoked"), createBucket(successor.AccessKey, successor.SecretKey, "successor")
 }
 
 func TestRestoreKeepsAKeyRotationThatItsGatewayKnows(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
-	revokedErr, successorErr := f.restoreAfterKeyRotation(func() { f.destroyMetadata(false) })
+	revokedErr, successorErr := f.restoreAfterKeyRotation(true, func() { f.destroyMetadata(false) })
 	require.ErrorContains(t, revokedErr, "InvalidAccessKeyId")
 	require.NoError(t, successorErr)
 }
 
 func TestRestoreThroughARestartedGatewayRevivesNoKey(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
-	revokedErr, _ := f.restoreAfterKeyRotation(func() { f.destroyMetadata(true) })
+	revokedErr, _ := f.restoreAfterKeyRotation(false, func() { f.destroyMetadata(true) })
 	require.ErrorContains(t, revokedErr, "InvalidAccessKeyId")
 }
 
 func TestRestoreThroughAnEmptiedGatewayUsesAnotherGatewaysMap(t *testing.T) {
 	f, directory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
 	f.runAdmin("backup", directory)
-	revokedErr, _ := f.restoreAfterKeyRotation(func() {
+	revokedErr, _ := f.restoreAfterKeyRotation(false, func() {
 		require.NoError(t, f.Kill(t.Context(), east, west, witness))
 		for _, node := range f.Status.Nodes {
 			if node.Site == east && node.HasRole("gateway") {
@@ -166,8 +175,8 @@ func (f *topologyFixture) destroyMetadataAndKnownMaps() {
 
 func TestRestoreSuspendsAKeyWhoseRevocationNoNodeKnows(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
-	revokedErr, _ := f.restoreAfterKeyRotation(f.destroyMetadataAndKnownMaps)
-	require.NoError(t, revokedErr, "the administrator has resumed it")
+	revokedErr, _ := f.restoreAfterKeyRotation(false, f.destroyMetadataAndKnownMaps)
+	require.NoError(t, revokedErr, "the administrator has named it")
 }
 
 func TestDeleteKeptDeletesSupersededDatabases(t *testing.T) {

@@ -14,6 +14,23 @@ import (
 	"github.com/mobula-store/mobula/internal/pki"
 )
 
+// issueSharedKey writes node.crt and node.key, as version 4 did. A rotation takes only the generation of its predecessor.
+func issueSharedKey(t *testing.T, directory string) {
+	predecessor, err := os.ReadFile(pki.Control.GetCertificatePath(directory))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(pki.Node.GetCertificatePath(directory), predecessor, 0o600))
+	require.NoError(t, pki.RotateNodeKey(directory))
+}
+
+func TestStorageNodeOfANewClusterNeedsItsOwnCertificate(t *testing.T) {
+	f, nodeDirectory := newTopologyFixture(t, devcluster.Options{StorageNodes: 1}), t.TempDir()
+	command := f.reserveNode("added", "storage")
+	directory := command[slices.Index(command, "--config")+1]
+	require.NoError(t, os.CopyFS(nodeDirectory, os.DirFS(directory)))
+	require.NoError(t, os.Remove(pki.Authority.GetKeyPath(nodeDirectory)))
+	requireExit(t, "mobula admin cert issue-node --dir DIR added", command, "--config", nodeDirectory)
+}
+
 // The steps of docs/operations.md, for storage nodes of version 3 that have only node.key.
 func TestRunningNodeChangesFromTheSharedKeyToItsOwn(t *testing.T) {
 	f := newTopologyFixture(t, devcluster.Options{StorageNodes: 1})
@@ -39,6 +56,7 @@ func TestRunningNodeChangesFromTheSharedKeyToItsOwn(t *testing.T) {
 	for node, nodeDirectory := range nodeDirectories {
 		command := f.reserveNode(node, "storage")
 		directory = command[slices.Index(command, "--config")+1]
+		issueSharedKey(t, directory)
 		install(node, "cluster.toml", "ca.crt", "node.crt", "node.key")
 		f.startWrapped(node, setFlags(command, "--config", nodeDirectory))
 	}

@@ -39,7 +39,13 @@ func TestBackupOfAReleaseRestores(t *testing.T) {
 		require.NoError(t, c.Start(ctx, metadataNodes...))
 
 		runAdmin(harness.Binary, "restore", directory)
-		runAdmin(harness.Binary, "key", "resume", "--all")
+		suspended, err := c.East.ListSuspendedKeys(ctx)
+		require.NoError(t, err)
+		resumption := []string{"key", "resume"}
+		for _, key := range suspended {
+			resumption = append(resumption, key.AccessKey)
+		}
+		runAdmin(harness.Binary, resumption...)
 		harness.RequireObjects(t, c.West, c.objects)
 		c.completeUpload(c.openUpload, c.firstPart)
 		c.requireVersions()

@@ -119,8 +119,12 @@ type Settings struct {
 	IsSalvageStarted bool `protobuf:"varint,916,opt,name=is_salvage_started,json=isSalvageStarted,proto3" json:"is_salvage_started,omitempty"`
 	// Since format version 5: the map version from which the checks of joining_site count.
 	SiteJoinVersion uint64 `protobuf:"varint,840,opt,name=site_join_version,json=siteJoinVersion,proto3" json:"site_join_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since format version 5: an administrator has another key, so a majority can revoke the initial one.
+	IsInitialKeyRevocable bool `protobuf:"varint,440,opt,name=is_initial_key_revocable,json=isInitialKeyRevocable,proto3" json:"is_initial_key_revocable,omitempty"`
+	// Since format version 5: the IDs of the revoked keys that control.key has issued, in order of expiry.
+	RevokedIssuedKeys []string `protobuf:"bytes,379,rep,name=revoked_issued_keys,json=revokedIssuedKeys,proto3" json:"revoked_issued_keys,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -277,6 +281,20 @@ func (x *Settings) GetSiteJoinVersion() uint64 {
 		return x.SiteJoinVersion
 	}
 	return 0
+}
+
+func (x *Settings) GetIsInitialKeyRevocable() bool {
+	if x != nil {
+		return x.IsInitialKeyRevocable
+	}
+	return false
+}
+
+func (x *Settings) GetRevokedIssuedKeys() []string {
+	if x != nil {
+		return x.RevokedIssuedKeys
+	}
+	return nil
 }
 
 type Group struct {
@@ -1109,6 +1127,8 @@ type Command struct {
 	AttemptNumber uint32 `protobuf:"varint,71,opt,name=attempt_number,json=attemptNumber,proto3" json:"attempt_number,omitempty"`
 	// Set by the replica that proposes the command. Absent in version 1.
 	FormatVersion uint32 `protobuf:"varint,17,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// Since format version 5: the user who requests revoke_access_key.
+	RequesterId uint64 `protobuf:"varint,847,opt,name=requester_id,json=requesterId,proto3" json:"requester_id,omitempty"`
 	// A command without an operation only installs initial_rows.
 	//
 	// Types that are valid to be assigned to Operation:
@@ -1213,6 +1233,13 @@ func (x *Command) GetAttemptNumber() uint32 {
 func (x *Command) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Command) GetRequesterId() uint64 {
+	if x != nil {
+		return x.RequesterId
 	}
 	return 0
 }
@@ -2354,8 +2381,10 @@ type BackupAmendment struct {
 	NeedsSalvage bool        `protobuf:"varint,5,opt,name=needs_salvage,json=needsSalvage,proto3" json:"needs_salvage,omitempty"`
 	// Since format version 5: the gateway's active version, which a host with an empty disk does not know yet.
 	ActiveVersion uint32 `protobuf:"varint,6,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Since format version 5: known has every change that a gateway has confirmed.
+	IsKnownComplete bool `protobuf:"varint,316,opt,name=is_known_complete,json=isKnownComplete,proto3" json:"is_known_complete,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupAmendment) Reset() {
@@ -2430,11 +2459,18 @@ func (x *BackupAmendment) GetActiveVersion() uint32 {
 	return 0
 }
 
+func (x *BackupAmendment) GetIsKnownComplete() bool {
+	if x != nil {
+		return x.IsKnownComplete
+	}
+	return false
+}
+
 var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xb8\x06\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xa3\a\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2457,7 +2493,9 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x16is_initial_key_revoked\x18\x1f \x01(\bR\x13isInitialKeyRevoked\x12%\n" +
 	"\x0eactive_version\x18  \x01(\rR\ractiveVersion\x12-\n" +
 	"\x12is_salvage_started\x18\x94\a \x01(\bR\x10isSalvageStarted\x12+\n" +
-	"\x11site_join_version\x18\xc8\x06 \x01(\x04R\x0fsiteJoinVersion\"Z\n" +
+	"\x11site_join_version\x18\xc8\x06 \x01(\x04R\x0fsiteJoinVersion\x128\n" +
+	"\x18is_initial_key_revocable\x18\xb8\x03 \x01(\bR\x15isInitialKeyRevocable\x12/\n" +
+	"\x13revoked_issued_keys\x18\xfb\x02 \x03(\tR\x11revokedIssuedKeys\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +
@@ -2518,14 +2556,15 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x0fexpired_unix_ms\x18\x05 \x01(\x03R\rexpiredUnixMs\"M\n" +
 	"\fFinalization\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12#\n" +
-	"\rignored_nodes\x18\x02 \x03(\aR\fignoredNodes\"\xa0\x0f\n" +
+	"\rignored_nodes\x18\x02 \x03(\aR\fignoredNodes\"\xc4\x0f\n" +
 	"\aCommand\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x126\n" +
 	"\finitial_rows\x18\x03 \x03(\v2\x13.mobula.cluster.RowR\vinitialRows\x12#\n" +
 	"\rinvocation_id\x18F \x01(\x06R\finvocationId\x12%\n" +
 	"\x0eattempt_number\x18G \x01(\rR\rattemptNumber\x12%\n" +
-	"\x0eformat_version\x18\x11 \x01(\rR\rformatVersion\x12;\n" +
+	"\x0eformat_version\x18\x11 \x01(\rR\rformatVersion\x12\"\n" +
+	"\frequester_id\x18\xcf\x06 \x01(\x04R\vrequesterId\x12;\n" +
 	"\rregister_node\x18\x04 \x01(\v2\x14.mobula.cluster.NodeH\x00R\fregisterNode\x12<\n" +
 	"\x0eset_node_state\x18\x05 \x01(\v2\x14.mobula.cluster.NodeH\x00R\fsetNodeState\x12:\n" +
 	"\fset_replicas\x18\x06 \x01(\v2\x15.mobula.cluster.GroupH\x00R\vsetReplicas\x12@\n" +
@@ -2608,14 +2647,15 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"urgentOnly\"v\n" +
 	"\rWatchResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x03map\x129\n" +
-	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"\x9a\x02\n" +
+	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"\xc7\x02\n" +
 	"\x0fBackupAmendment\x12.\n" +
 	"\x05known\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05known\x12.\n" +
 	"\x13keeps_later_buckets\x18\x02 \x01(\bR\x11keepsLaterBuckets\x12#\n" +
 	"\rsuspends_keys\x18\x03 \x01(\bR\fsuspendsKeys\x126\n" +
 	"\boperator\x18\x04 \x01(\v2\x1a.mobula.cluster.CreateUserR\boperator\x12#\n" +
 	"\rneeds_salvage\x18\x05 \x01(\bR\fneedsSalvage\x12%\n" +
-	"\x0eactive_version\x18\x06 \x01(\rR\ractiveVersion*\x8b\x01\n" +
+	"\x0eactive_version\x18\x06 \x01(\rR\ractiveVersion\x12+\n" +
+	"\x11is_known_complete\x18\xbc\x02 \x01(\bR\x0fisKnownComplete*\x8b\x01\n" +
 	"\bSlowness\x12\x11\n" +
 	"\rSLOWNESS_NONE\x10\x00\x12\x14\n" +
 	"\x10SLOWNESS_DELAYED\x10\x01\x12\x11\n" +

@@ -68,6 +68,29 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.IsInitialKeyRevocable {
+		i--
+		if m.IsInitialKeyRevocable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1b
+		i--
+		dAtA[i] = 0xc0
+	}
+	if len(m.RevokedIssuedKeys) > 0 {
+		for iNdEx := len(m.RevokedIssuedKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.RevokedIssuedKeys[iNdEx])
+			copy(dAtA[i:], m.RevokedIssuedKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RevokedIssuedKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x17
+			i--
+			dAtA[i] = 0xda
+		}
+	}
 	if m.ActiveVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
 		i--
@@ -1067,6 +1090,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.RequesterId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequesterId))
+		i--
+		dAtA[i] = 0x34
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.AttemptNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptNumber))
@@ -2407,6 +2437,18 @@ func (m *BackupAmendment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsKnownComplete {
+		i--
+		if m.IsKnownComplete {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.ActiveVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ActiveVersion))
 		i--
@@ -2528,6 +2570,15 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.ActiveVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
+	}
+	if len(m.RevokedIssuedKeys) > 0 {
+		for _, s := range m.RevokedIssuedKeys {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if m.IsInitialKeyRevocable {
+		n += 3
 	}
 	if m.SiteJoinVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SiteJoinVersion))
@@ -2928,6 +2979,9 @@ func (m *Command) SizeVT() (n int) {
 	}
 	if m.AttemptNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptNumber))
+	}
+	if m.RequesterId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequesterId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3542,6 +3596,9 @@ func (m *BackupAmendment) SizeVT() (n int) {
 	if m.ActiveVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ActiveVersion))
 	}
+	if m.IsKnownComplete {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3968,6 +4025,58 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 379:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RevokedIssuedKeys", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RevokedIssuedKeys = append(m.RevokedIssuedKeys, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
+		case 440:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsInitialKeyRevocable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsInitialKeyRevocable = bool(v != 0)
 		case 840:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SiteJoinVersion", wireType)
@@ -7119,6 +7228,25 @@ func (m *Command) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.Operation = &Command_SetObjectLock{SetObjectLock: v}
 			}
 			iNdEx = postIndex
+		case 847:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequesterId", wireType)
+			}
+			m.RequesterId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequesterId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 916:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StartSalvage", wireType)
@@ -8902,6 +9030,26 @@ func (m *BackupAmendment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 316:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsKnownComplete", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsKnownComplete = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

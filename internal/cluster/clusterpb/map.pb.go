@@ -858,6 +858,8 @@ type AccessKey struct {
 	CreatedUnixMs int64 `protobuf:"varint,4,opt,name=created_unix_ms,json=createdUnixMs,proto3" json:"created_unix_ms,omitempty"`
 	// A recovery may have undone its revocation. The key is refused until an administrator resumes it.
 	IsSuspended bool `protobuf:"varint,30,opt,name=is_suspended,json=isSuspended,proto3" json:"is_suspended,omitempty"`
+	// Since format version 5, with is_suspended: the recovery has repeated every confirmed revocation.
+	IsVerified bool `protobuf:"varint,316,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
 	// The key changes nothing. Since format version 4.
 	IsReadOnly    bool `protobuf:"varint,570,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -932,6 +934,13 @@ func (x *AccessKey) GetCreatedUnixMs() int64 {
 func (x *AccessKey) GetIsSuspended() bool {
 	if x != nil {
 		return x.IsSuspended
+	}
+	return false
+}
+
+func (x *AccessKey) GetIsVerified() bool {
+	if x != nil {
+		return x.IsVerified
 	}
 	return false
 }
@@ -1327,14 +1336,16 @@ const file_internal_cluster_clusterpb_map_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12$\n" +
 	"\radministrator\x18\x03 \x01(\bR\radministrator\x12*\n" +
-	"\x11has_read_only_key\x18\xba\x04 \x01(\bR\x0ehasReadOnlyKey\"\xdf\x01\n" +
+	"\x11has_read_only_key\x18\xba\x04 \x01(\bR\x0ehasReadOnlyKey\"\x81\x02\n" +
 	"\tAccessKey\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06secret\x18\x02 \x01(\tR\x06secret\x12#\n" +
 	"\rsealed_secret\x18\x05 \x01(\fR\fsealedSecret\x12\x17\n" +
 	"\auser_id\x18\x03 \x01(\x04R\x06userId\x12&\n" +
 	"\x0fcreated_unix_ms\x18\x04 \x01(\x03R\rcreatedUnixMs\x12!\n" +
-	"\fis_suspended\x18\x1e \x01(\bR\visSuspended\x12!\n" +
+	"\fis_suspended\x18\x1e \x01(\bR\visSuspended\x12 \n" +
+	"\vis_verified\x18\xbc\x02 \x01(\bR\n" +
+	"isVerified\x12!\n" +
 	"\fis_read_only\x18\xba\x04 \x01(\bR\n" +
 	"isReadOnly\"\xfa\x03\n" +
 	"\x06Bucket\x12\x0e\n" +

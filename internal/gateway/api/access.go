@@ -9,6 +9,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/pki"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -169,13 +170,12 @@ func (h *handler) listAccessKeys(c *call) (*api.AccessKeyList, error) {
 func (h *handler) revokeAccessKey(c *call) error {
 	d, id := h.openDirectory(c), c.PathValue("id")
 	key := d.GetAccessKey(id)
-	d.require(key != nil && (c.user.Administrator || key.UserId == c.user.Id), rpc.Absent, "access key %.80q does not exist", id)
-	keepsKey := slices.ContainsFunc(d.ListAccessKeys(c.user.Id), func(other *clusterpb.AccessKey) bool {
-		return other.Id != id && !other.IsReadOnly
+	_, isIssued := pki.ParseIssuedKey(id)
+	d.require(c.user.Administrator && (key != nil || isIssued) || key.GetUserId() == c.user.Id, rpc.Absent,
+		"access key %.80q does not exist", id)
+	return h.applyChange(c, d, id, func(ctx context.Context) error {
+		return h.objects.Member.RevokeAccessKeyAs(ctx, c.user.Id, id)
 	})
-	d.require(key.GetUserId() != c.user.Id || key.GetIsReadOnly() || keepsKey, rpc.Conflict,
-		"access key %q is the caller's only key that can make changes; add another one first", id)
-	return h.applyChange(c, d, id, func(ctx context.Context) error { return h.objects.Member.RevokeAccessKey(ctx, id) })
 }
 
 // listGroups is open to every user, since an owner must know who a grant to a group admits.

@@ -192,7 +192,7 @@ func (h *handler) authorize(c *call, r *route) (err error) {
 	if r.access == accessAdministrator && !c.user.Administrator {
 		return rpc.Errorf(rpc.Denied, "user %q is not an administrator", c.user.Name)
 	}
-	return nil
+	return h.requireRecoveryKey(c)
 }
 
 func withoutReply(serve func(*call) error) operation {

@@ -37,6 +37,17 @@ func (h *handler) chooseAuthenticator(c *call) *auth.Authenticator {
 	})
 }
 
+// requireRecoveryKey lets a recovery proceed on an old map only with a key whose revocation this gateway would know.
+// The error is transient, since another gateway may have a current map.
+func (h *handler) requireRecoveryKey(c *call) error {
+	if c.Method == http.MethodGet || !slices.Contains(recoveryPatterns, c.Pattern) ||
+		h.objects.Member.GetMapAge() <= object.MaxMapAge || h.objects.Member.CanRecover(c.accessKeyID) {
+		return nil
+	}
+	return rpc.Errorf(rpc.NotReady, "this gateway cannot read the cluster map, and may have missed the revocation of "+
+		"access key %q; run a recovery with a key from 'mobula admin key issue'", c.accessKeyID)
+}
+
 // beginChange returns the context of a change to the topology, which may be a recovery.
 func (c *call) beginChange() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(cluster.WithOperator(c.Context(), c.Body.(*auth.Payload).Signer.AccessKeyID), changeTimeout)

@@ -24,7 +24,7 @@ func NewAuthenticator(objects *object.Service, issuer *pki.KeyIssuer) *Authentic
 		key := current.GetAccessKey(accessKeyID)
 		if key == nil || key.IsSuspended {
 			if expiry, isIssued := pki.ParseIssuedKey(accessKeyID); isIssued {
-				return findIssuedAccount(current, issuer, accessKeyID, expiry)
+				return findIssuedAccount(objects.Member, issuer, accessKeyID, expiry)
 			}
 			if current, err = objects.RefreshMap(ctx); err != nil {
 				return nil, "", fmt.Errorf("look up access key %q: %w", accessKeyID, err)
@@ -47,13 +47,16 @@ func NewAuthenticator(objects *object.Service, issuer *pki.KeyIssuer) *Authentic
 	return &Authenticator{getTime: wallclock.Now, findAccount: findAccount}
 }
 
-func findIssuedAccount(current *cluster.Map, issuer *pki.KeyIssuer, id string, expiry time.Time) (*clusterpb.User, string, error) {
+func findIssuedAccount(member *cluster.Member, issuer *pki.KeyIssuer, id string, expiry time.Time) (*clusterpb.User, string, error) {
 	if wallclock.Now().After(expiry) {
 		return nil, "", Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %.256q expired at %s", id,
 			expiry.UTC().Format(time.RFC3339))
 	}
+	if member.IsIssuedKeyRevoked(id) {
+		return nil, "", Errorf(http.StatusForbidden, "InvalidAccessKeyId", "access key %q is revoked", id)
+	}
 	secret, err := issuer.DeriveSecret(id)
-	return current.GetFirstAdministrator(), secret, err
+	return member.GetMap().GetFirstAdministrator(), secret, err
 }
 
 // NewRecoveryAuthenticator is for a gateway that cannot read the current map. It refuses the keys for which checkKey

@@ -348,6 +348,7 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 		return err
 	}
 	amendment.Known, amendment.NeedsSalvage = r.MergeKnownRows(knownMap), true
+	amendment.IsKnownComplete = s.member.IsKnownMapComplete(ctx, knownMap)
 	amendment.KeepsLaterBuckets = len(r.uploads) < len(r.ListGroups())
 	// With empty disks, only the storage nodes know of a finalization.
 	activeVersion := format.GetActive()

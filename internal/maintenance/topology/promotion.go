@@ -14,7 +14,7 @@ const EmptyLogIndex = 1
 
 // SuspensionWarning is part of the plan of each recovery of the control group.
 const SuspensionWarning = "every access key but this request's is suspended, because revocations of keys, grants and memberships may be undone; " +
-	"repeat those, and run 'mobula admin key resume --all'"
+	"repeat those, and resume the valid keys with 'mobula admin key resume'"
 
 // Replica is a replica that answered.
 type Replica struct {
