@@ -30,29 +30,11 @@ func newOverflowedLog(t *testing.T) *Log {
 		l.Append(record, false)
 	}
 	l.Append(&auditpb.Record{Operation: "DeleteObject", Bucket: "runs", Key: "deleted"}, false)
+	l.Append(&auditpb.Record{User: "bob", Operation: "DeleteObject", Bucket: "runs", Key: "reserved"}, false)
 	l.fileMutex.Unlock()
-	return l
-}
-
-// newFloodedLog returns a log that has evicted the record of the key "deleted".
-func newFloodedLog(t *testing.T) *Log {
-	l := openLog(t, t.TempDir(), 32<<10)
-	l.Append(&auditpb.Record{User: "bob", Operation: "DeleteObject", Bucket: "runs", Key: "deleted"}, false)
-	require.NoError(t, checkRecordExists(t, l, "deleted"))
-	for index := range 5000 {
-		record := newWrite(index)
-		record.Operation = "DeleteObject"
-		if l.Append(record, false); index%100 == 0 {
-			require.NoError(t, l.flush())
-		}
-	}
 	return l
 }
 
 func TestKnownBugFullAuditBufferDropsRecords(t *testing.T) {
 	testenv.ExpectBug(t, "K37", checkRecordExists(t, newOverflowedLog(t), "deleted"))
-}
-
-func TestKnownBugUserEvictsAnotherUsersAuditRecords(t *testing.T) {
-	testenv.ExpectBug(t, "K37", checkRecordExists(t, newFloodedLog(t), "deleted"))
 }

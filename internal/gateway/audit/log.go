@@ -5,8 +5,8 @@
 //	STREAM-UNIX_NANOSECONDS.1.zst    Zstandard frames of auditpb.Record, each after its length as a uvarint
 //	start                            The time of the log's creation in Unix milliseconds, in decimal
 //
-// The stream "writes" has the new versions of objects, and "changes" everything else. Each has half of the capacity and
-// loses its oldest files first, so that a flood of uploads displaces no deletion. Every start begins new files.
+// The stream "writes" has the new versions of objects, and "changes" everything else. Each has half of the capacity, so
+// that a flood of uploads displaces no deletion. Every start begins new files.
 // Lost records leave a record of their own, from which a lookup warns.
 package audit
 
@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -36,8 +37,11 @@ const (
 	DefaultCapacityBytes = 4 << 30
 	// flushInterval is the most that a killed process or a power loss loses.
 	flushInterval = 250 * time.Millisecond
-	// maxBufferBytes bounds the records that wait for a stalled disk. Further ones are counted and dropped.
-	maxBufferBytes = 64 << 20
+	// maxBufferBytes bounds the records that wait for a stalled disk. Past it, each user may add userReserveBytes,
+	// and all together reserveBytes. Further records are counted and dropped.
+	maxBufferBytes   = 64 << 20
+	reserveBytes     = 16 << 20
+	userReserveBytes = 256 << 10
 	// A file holds at most a filesPerStream-th of its stream's capacity, and maxFileBytes.
 	filesPerStream = 8
 	maxFileBytes   = 16 << 20
@@ -50,8 +54,10 @@ type Log struct {
 	streamBytes     int64
 	logger          *slog.Logger
 	writes, changes stream
-	// isDirty wakes the goroutine that flushes.
-	isDirty chan struct{}
+	// isDirty wakes the goroutine that flushes, and hasNewFile the one that evicts.
+	isDirty, hasNewFile chan struct{}
+	// evictionMutex guards the streams' userShares. It precedes fileMutex.
+	evictionMutex sync.Mutex
 
 	// fileMutex guards encoder and the streams' files.
 	fileMutex sync.Mutex
@@ -69,7 +75,13 @@ type stream struct {
 	droppedCount int
 	// droppedUnixMs is the time of the last drop.
 	droppedUnixMs int64
+	// reservedBytes has what each user has added past maxBufferBytes.
+	reservedBytes map[string]int
 
+	// userShares caches measureUserShares by file name.
+	userShares map[string]map[string]float64
+	// knownFiles has the time of each file's last write, by name. Log.fileMutex guards it.
+	knownFiles map[string]time.Time
 	// unwrittenLosses goes into the next frame. Log.fileMutex guards it.
 	unwrittenLosses losses
 	// file is nil until the next flush. spare and frame are reused buffers.
@@ -78,9 +90,14 @@ type stream struct {
 	spare, frame []byte
 }
 
-// Open returns a Log that keeps about capacityBytes in directory. It does no I/O before the first record.
+func newEncoder(destination io.Writer) (*zstd.Encoder, error) {
+	return zstd.NewWriter(destination,
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18))
+}
+
+// Open returns a Log that keeps about capacityBytes in directory. It writes nothing before the first record.
 func Open(directory string, capacityBytes int64, logger *slog.Logger) (*Log, error) {
-	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(1<<18))
+	encoder, err := newEncoder(nil)
 	if err != nil {
 		return nil, err
 	}
@@ -88,7 +105,10 @@ func Open(directory string, capacityBytes int64, logger *slog.Logger) (*Log, err
 	l := &Log{
 		directory: directory, streamBytes: capacityBytes / 2, logger: logger, encoder: encoder, cancel: cancel,
 		writes: stream{name: "writes"}, changes: stream{name: "changes"}, isDirty: make(chan struct{}, 1),
+		hasNewFile: make(chan struct{}, 1),
 	}
+	l.detectAllRemovals() // It learns the files of earlier processes.
+	l.flusher.Go(func() { l.runEvictions(ctx) })
 	l.flusher.Go(func() { l.runFlushes(ctx) })
 	return l, nil
 }
@@ -97,6 +117,7 @@ func Open(directory string, capacityBytes int64, logger *slog.Logger) (*Log, err
 func (l *Log) Close() error {
 	l.cancel()
 	l.flusher.Wait()
+	l.detectAllRemovals()
 	err := l.flush()
 	l.fileMutex.Lock()
 	defer l.fileMutex.Unlock()
@@ -114,7 +135,7 @@ func (l *Log) Append(record *auditpb.Record, isWrite bool) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.buffer) >= maxBufferBytes {
+	if len(s.buffer) >= maxBufferBytes && !s.takeReserve(record) {
 		s.droppedCount, s.droppedUnixMs = s.droppedCount+1, time.Now().UnixMilli()
 		return
 	}
@@ -122,6 +143,17 @@ func (l *Log) Append(record *auditpb.Record, isWrite bool) {
 		wait.Notify(l.isDirty)
 	}
 	s.buffer = appendRecord(s.buffer, record)
+}
+
+func (s *stream) takeReserve(record *auditpb.Record) bool {
+	if len(s.buffer) >= maxBufferBytes+reserveBytes || s.reservedBytes[record.User] >= userReserveBytes {
+		return false
+	}
+	if s.reservedBytes == nil {
+		s.reservedBytes = map[string]int{}
+	}
+	s.reservedBytes[record.User] += record.SizeVT()
+	return true
 }
 
 func appendRecord(buffer []byte, record *auditpb.Record) []byte {
@@ -164,12 +196,14 @@ func (l *Log) flushStream(s *stream) error {
 		s.unwrittenLosses.droppedUnixMs = droppedUnixMs
 		l.logger.Error("records of the audit log were dropped", "record_count", droppedCount)
 	}
+	s.closeRemovedFile()
 	err := l.writeFrame(s, records)
+	s.mutex.Lock()
 	if err == nil {
-		s.spare = records
+		s.spare, s.reservedBytes = records, nil
+		s.mutex.Unlock()
 		return nil
 	}
-	s.mutex.Lock()
 	s.buffer = append(records, s.buffer...)
 	s.mutex.Unlock()
 	wait.Notify(l.isDirty)
@@ -177,7 +211,7 @@ func (l *Log) flushStream(s *stream) error {
 }
 
 func (l *Log) writeFrame(s *stream, records []byte) error {
-	if len(records) == 0 {
+	if len(records) == 0 && s.unwrittenLosses == (losses{}) {
 		return nil
 	}
 	if s.file == nil || s.fileBytes >= min(l.streamBytes/filesPerStream, maxFileBytes) {
@@ -188,13 +222,13 @@ func (l *Log) writeFrame(s *stream, records []byte) error {
 	s.frame = l.encoder.EncodeAll(s.unwrittenLosses.appendRecords(records), s.frame[:0])
 	count, err := s.file.Write(s.frame)
 	if s.fileBytes += int64(count); err != nil && s.fileBytes == 0 {
-		_ = os.Remove(s.file.Name()) // A full disk must not collect an empty file for each attempt.
+		_ = s.removeFile(s.file.Name()) // A full disk must not collect an empty file for each attempt.
 	}
 	if err == nil {
 		err = s.file.Sync()
 	}
 	if err == nil {
-		s.unwrittenLosses = losses{}
+		s.unwrittenLosses, s.knownFiles[filepath.Base(s.file.Name())] = losses{}, time.Now()
 	}
 	return err
 }
@@ -223,20 +257,12 @@ func (l *Log) listFiles(s *stream) (files []os.FileInfo, err error) {
 	return files, err
 }
 
-// startFile also removes the files beyond the stream's capacity.
-func (l *Log) startFile(s *stream) error {
+func (l *Log) startFile(s *stream) (err error) {
 	if err := errors.Join(s.closeFile(), os.MkdirAll(l.directory, 0o700)); err != nil {
 		return err
 	}
-	files, err := l.listFiles(s)
-	var totalBytes int64
-	for _, file := range files {
-		if totalBytes += file.Size(); totalBytes > l.streamBytes {
-			s.unwrittenLosses.evictedUnixMs = max(s.unwrittenLosses.evictedUnixMs, file.ModTime().UnixMilli())
-			err = errors.Join(err, os.Remove(filepath.Join(l.directory, file.Name())))
-		}
-	}
-	if err != nil {
+	wait.Notify(l.hasNewFile) // Also if this fails, since an eviction may free a full disk.
+	if err := l.detectRemovals(s); err != nil {
 		return err
 	}
 	name := fmt.Sprintf("%s-%020d%s", s.name, time.Now().UnixNano(), fileSuffix)

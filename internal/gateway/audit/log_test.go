@@ -47,6 +47,7 @@ func TestWritesAreBoundedAndDisplaceNoDeletion(t *testing.T) {
 			require.NoError(t, l.flush())
 		}
 	}
+	require.NoError(t, l.evictRecords(t.Context()))
 	matches, err := l.FindRecords(t.Context(), &auditpb.Query{Bucket: "runs", Key: "deleted", Limit: 10})
 	require.NoError(t, err)
 	require.Len(t, matches.Records, 1)

@@ -57,6 +57,7 @@ func keepNewest[Record any](records []Record, limit int, getTime func(Record) in
 // FindRecords reads the files from the newest, until it has more than query.Limit matches in each stream.
 func (l *Log) FindRecords(ctx context.Context, query *auditpb.Query) (*auditpb.Matches, error) {
 	matches := &auditpb.Matches{}
+	l.detectAllRemovals()
 	if err := l.flush(); err != nil {
 		matches.Warnings = append(matches.Warnings, fmt.Sprint("its latest records are not written: ", err))
 	}
@@ -90,42 +91,56 @@ func (l *Log) FindRecords(ctx context.Context, query *auditpb.Query) (*auditpb.M
 	return matches, nil
 }
 
-// scanFile returns at least the last query.Limit+1 matches, and adds to lost. A frame that a crash has cut short ends the file, and is no error.
+// scanFile returns at least the last query.Limit+1 matches, and adds to lost.
 func scanFile(path string, query *auditpb.Query, lost *losses) (records []*auditpb.Record, err error) {
+	key := []byte(query.Key)
+	err = readRecords(path, func(encoded []byte) error {
+		if !bytes.Contains(encoded, key) && !bytes.Contains(encoded, []byte(lossOperationPrefix)) {
+			return nil
+		}
+		record := &auditpb.Record{}
+		if err := record.UnmarshalVT(encoded); err != nil {
+			return err
+		}
+		if !lost.addRecord(record) && isMatch(query, record) {
+			records = append(records[max(0, len(records)-int(query.Limit)):], record)
+		}
+		return nil
+	})
+	return records, err
+}
+
+// readRecords passes each encoded record, in a reused buffer, to visit. An absent file has none.
+// A frame that a crash has cut short ends the file, and is no error.
+func readRecords(path string, visit func(encoded []byte) error) error {
 	file, err := os.Open(path)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
 	defer file.Close()
 	decoder, err := zstd.NewReader(file, zstd.WithDecoderConcurrency(1))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer decoder.Close()
-	reader, key, encoded := bufio.NewReader(decoder), []byte(query.Key), make([]byte, maxRecordBytes)
-	for {
+	var encoded []byte
+	for reader := bufio.NewReader(decoder); ; {
 		size, err := binary.ReadUvarint(reader)
 		if err == nil && size > maxRecordBytes {
 			err = fmt.Errorf("a record has %d bytes, expected at most %d", size, maxRecordBytes)
 		} else if err == nil {
-			_, err = io.ReadFull(reader, encoded[:size])
+			encoded = slices.Grow(encoded[:0], int(size))[:size]
+			_, err = io.ReadFull(reader, encoded)
 		}
 		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-			return records, nil
+			return nil
 		} else if err != nil {
-			return records, err
+			return err
 		}
-		if !bytes.Contains(encoded[:size], key) && !bytes.Contains(encoded[:size], []byte(lossOperationPrefix)) {
-			continue
-		}
-		record := &auditpb.Record{}
-		if err := record.UnmarshalVT(encoded[:size]); err != nil {
-			return records, err
-		}
-		if !lost.addRecord(record) && isMatch(query, record) {
-			records = append(records[max(0, len(records)-int(query.Limit)):], record)
+		if err := visit(encoded); err != nil {
+			return err
 		}
 	}
 }

@@ -20,32 +20,42 @@ const (
 	lossOperationPrefix = "AuditRecords"
 	droppedOperation    = lossOperationPrefix + "Dropped"
 	evictedOperation    = lossOperationPrefix + "Evicted"
+	removedOperation    = lossOperationPrefix + "Removed"
 )
 
-// losses holds the times of the newest dropped and the newest evicted record, or zero.
-type losses struct{ droppedUnixMs, evictedUnixMs int64 }
+// losses holds the times of the newest dropped, evicted and removed record, or zero.
+type losses struct{ droppedUnixMs, evictedUnixMs, removedUnixMs int64 }
+
+// getTime returns the field for operation, or nil if that marks no loss.
+func (l *losses) getTime(operation string) (unixMs *int64) {
+	switch operation {
+	case droppedOperation:
+		return &l.droppedUnixMs
+	case evictedOperation:
+		return &l.evictedUnixMs
+	case removedOperation:
+		return &l.removedUnixMs
+	default:
+		return nil
+	}
+}
 
 func (l *losses) appendRecords(buffer []byte) []byte {
-	if l.droppedUnixMs != 0 {
-		buffer = appendRecord(buffer, &auditpb.Record{Operation: droppedOperation, UnixMs: l.droppedUnixMs})
-	}
-	if l.evictedUnixMs != 0 {
-		buffer = appendRecord(buffer, &auditpb.Record{Operation: evictedOperation, UnixMs: l.evictedUnixMs})
+	for _, operation := range []string{droppedOperation, evictedOperation, removedOperation} {
+		if unixMs := *l.getTime(operation); unixMs != 0 {
+			buffer = appendRecord(buffer, &auditpb.Record{Operation: operation, UnixMs: unixMs})
+		}
 	}
 	return buffer
 }
 
 // addRecord reports whether record marks a loss.
 func (l *losses) addRecord(record *auditpb.Record) bool {
-	switch record.Operation {
-	case droppedOperation:
-		l.droppedUnixMs = max(l.droppedUnixMs, record.UnixMs)
-	case evictedOperation:
-		l.evictedUnixMs = max(l.evictedUnixMs, record.UnixMs)
-	default:
-		return false
+	unixMs := l.getTime(record.Operation)
+	if unixMs != nil {
+		*unixMs = max(*unixMs, record.UnixMs)
 	}
-	return true
+	return unixMs != nil
 }
 
 // addWarnings names the losses in the period that matches covers. A query without a start asks only for the retained records.
@@ -60,6 +70,8 @@ func (l *losses) addWarnings(query *auditpb.Query, matches *auditpb.Matches) {
 		}
 	}
 	addWarning("it dropped records until %s, because its disk did not accept them", l.droppedUnixMs)
+	addWarning("its records until %s were moved or deleted from its audit directory; a later --since excludes them",
+		l.removedUnixMs)
 	if query.SinceUnixMs > 0 {
 		addWarning("it evicted records until %s, to stay within --audit-capacity", l.evictedUnixMs)
 	}
