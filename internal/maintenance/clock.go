@@ -21,6 +21,8 @@ import (
 const (
 	// clockTimeout bounds the wait for one replica's clock.
 	clockTimeout = 2 * time.Second
+	// agreedClockSpread is the difference of a majority's readings at which the other replicas are not awaited.
+	agreedClockSpread = 50 * time.Millisecond
 	// clockFollowInterval and clockRetryInterval follow a successful and a failed reading of FollowClocks.
 	clockFollowInterval, clockRetryInterval = 2 * time.Second, 250 * time.Millisecond
 )
@@ -53,7 +55,7 @@ func ReadReachedTime(ctx context.Context, member *cluster.Member, shardID uint32
 	return clocks.notAhead, err
 }
 
-// readClocks asks the shard's replicas. Its bounds hold at its return.
+// readClocks asks the shard's replicas, until most of them agree. Its bounds hold at its return.
 func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (clockBounds, error) {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
@@ -69,6 +71,11 @@ func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (cl
 				mutex.Lock()
 				defer mutex.Unlock()
 				earliest, latest = append(earliest, reading.Add(-roundTrip)), append(latest, reading)
+				if len(latest) > len(replicas)/2 {
+					if bounds := computeClockBounds(latest, len(replicas)); bounds.upperLimit.Sub(bounds.notAhead) <= agreedClockSpread {
+						cancel()
+					}
+				}
 			}
 		})
 	}

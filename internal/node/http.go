@@ -39,6 +39,8 @@ const (
 
 const (
 	readinessTimeout = 2 * time.Second
+	// firstClockReadingTimeout exceeds the time that one reading can take.
+	firstClockReadingTimeout = 3 * time.Second
 	// readHeaderTimeout also ends a connection that a client has opened and not used yet, so it exceeds the client's idle timeout.
 	readHeaderTimeout = time.Minute
 	idleTimeout       = 5 * time.Minute
@@ -68,6 +70,9 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	authenticator := auth.NewAuthenticator(n.Objects, issuer)
+	if authenticator.WaitForClock = n.waitForClock; n.config.ownsProcess {
+		wallclock.ExpectBounds(firstClockReadingTimeout)
+	}
 	limits := admission.NewController()
 	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, limits, n.logger), s3.NewHandler(authenticator, n.Objects, limits)
 	s3Handler.SetDomains(n.config.HTTPDomains)
@@ -105,6 +110,21 @@ func (n *Node) startGateway() error {
 		}
 	}))
 	n.addCloser(func() { time.Sleep(n.config.DrainDelay) })
+	return nil
+}
+
+// waitForClock keeps a gateway that has just started from checking signatures and dating writes by an unchecked clock.
+func (n *Node) waitForClock(ctx context.Context) error {
+	if !wallclock.IsExpectingBounds() {
+		return nil
+	}
+	// The first reading needs the map, and so does the request.
+	if _, err := n.Objects.RefreshMap(ctx); err != nil {
+		return fmt.Errorf("read the cluster map: %w", err)
+	}
+	if err := wallclock.WaitForBounds(ctx); err != nil {
+		return rpc.Errorf(rpc.NotReady, "the gateway has not checked its clock yet: %w", err)
+	}
 	return nil
 }
 

@@ -3,18 +3,21 @@ package wallclock_test
 import (
 	"context"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // This test has a process of its own, because it changes the time of all nodes in it.
@@ -46,4 +49,32 @@ func TestGatewayWithASlowClockDatesVersionsByTheReplicas(t *testing.T) {
 	date, err := http.ParseTime(response.Header.Get("Date"))
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now().Add(offset), date, time.Minute)
+}
+
+func TestGatewayDatesNoWriteBeforeItsFirstReading(t *testing.T) {
+	const offset = 10 * time.Minute
+	now := time.Now()
+	wallclock.SetBounds(now, now, now)
+	running := nodetest.New(t, nodetest.Options{ShardCount: 1, Configure: func(config *node.Config) {
+		config.Maintenance.GetTime = func() time.Time { return time.Now().Add(offset) }
+	}})
+	east, err := client.New(client.Config{Endpoints: []string{running.EastURL}, AccessKey: running.AccessKey, SecretKey: running.SecretKey})
+	require.NoError(t, err)
+	defer east.Close()
+	require.NoError(t, east.CreateBucket(t.Context(), "bucket"))
+
+	wallclock.ExpectBounds(time.Hour)
+	ctx, cancel := context.WithCancel(t.Context())
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	defer cancel()
+	follower.Go(func() {
+		time.Sleep(time.Second) // A write that did not wait would end meanwhile.
+		maintenance.FollowClocks(ctx, running.GetGateway(clustertest.East).Member, clustertest.NewLogger("gateway"))
+	})
+	_, err = east.PutObject(ctx, "bucket", "key", []byte("data"), client.PutOptions{})
+	require.NoError(t, err)
+	_, info, err := east.GetObject(ctx, "bucket", "key")
+	require.NoError(t, err)
+	require.WithinDuration(t, time.Now().Add(offset), info.ModifiedAt, offset/2)
 }

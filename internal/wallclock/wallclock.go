@@ -2,12 +2,17 @@
 package wallclock
 
 import (
+	"context"
 	"sync/atomic"
 	"time"
 )
 
-// tolerance is the error of the local clock that Now leaves as it is.
-const tolerance = 50 * time.Millisecond
+const (
+	// tolerance is the error of the local clock that Now leaves as it is.
+	tolerance = 50 * time.Millisecond
+	// maxSpread is the width up to which bounds count as the agreement of most clocks.
+	maxSpread = time.Second
+)
 
 // bounds enclosed the right time at measuredAt, which has a monotonic reading.
 type bounds struct{ measuredAt, earliest, latest time.Time }
@@ -15,22 +20,71 @@ type bounds struct{ measuredAt, earliest, latest time.Time }
 // current belongs to the process, which is one node.
 var current atomic.Pointer[bounds]
 
+// firstBounds is nil unless requests wait for the first SetBounds.
+var firstBounds atomic.Pointer[expectation]
+
+type expectation struct {
+	timeout time.Duration
+	// ended is closed by whoever removes the expectation from firstBounds.
+	ended chan struct{}
+}
+
+// ExpectBounds makes WaitForBounds wait for the next SetBounds.
+func ExpectBounds(timeout time.Duration) {
+	firstBounds.Store(&expectation{timeout, make(chan struct{})})
+}
+
+// IsExpectingBounds reports whether WaitForBounds would wait.
+func IsExpectingBounds() bool { return firstBounds.Load() != nil }
+
+// WaitForBounds returns once the local clock has been checked. After one wait has timed out, none waits any more.
+func WaitForBounds(ctx context.Context) error {
+	if expected := firstBounds.Load(); expected != nil {
+		select {
+		case <-expected.ended:
+		case <-time.After(expected.timeout):
+			endExpectation()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+func endExpectation() {
+	if expected := firstBounds.Swap(nil); expected != nil {
+		close(expected.ended)
+	}
+}
+
 // SetBounds records that the right time was between earliest and latest at the local time measuredAt.
+// Bounds wider than maxSpread may include a wrong local clock, so they only narrow the previous ones.
 func SetBounds(measuredAt, earliest, latest time.Time) {
-	current.Store(&bounds{measuredAt, earliest.Add(-tolerance).Round(0), latest.Add(tolerance).Round(0)})
+	next := &bounds{measuredAt, earliest.Add(-tolerance).Round(0), latest.Add(tolerance).Round(0)}
+	if previous := current.Load(); previous != nil && latest.Sub(earliest) > maxSpread {
+		elapsed := measuredAt.Sub(previous.measuredAt)
+		next = &bounds{measuredAt, next.clamp(previous.earliest.Add(elapsed), 0), next.clamp(previous.latest.Add(elapsed), 0)}
+	}
+	current.Store(next)
+	endExpectation()
+}
+
+// clamp moves value into the bounds, as they are at elapsed after their measurement.
+func (b *bounds) clamp(value time.Time, elapsed time.Duration) time.Time {
+	if earliest := b.earliest.Add(elapsed); value.Before(earliest) {
+		return earliest
+	}
+	if latest := b.latest.Add(elapsed); value.After(latest) {
+		return latest
+	}
+	return value
 }
 
 // Now returns the local time, moved into the last bounds. Those advance with the monotonic clock, so a step of the local clock has no effect.
 func Now() time.Time {
 	now := time.Now()
 	if b := current.Load(); b != nil {
-		elapsed := now.Sub(b.measuredAt)
-		if earliest := b.earliest.Add(elapsed); now.Before(earliest) {
-			return earliest
-		}
-		if latest := b.latest.Add(elapsed); now.After(latest) {
-			return latest
-		}
+		return b.clamp(now, now.Sub(b.measuredAt))
 	}
 	return now
 }

@@ -21,3 +21,35 @@ func TestOnlyAWrongLocalClockIsCorrected(t *testing.T) {
 		}
 	})
 }
+
+// With two of five replicas silent, the bounds span the other three readings, of which one is the node's own.
+func TestDisagreeingClocksKeepTheCorrection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, offset := range []time.Duration{time.Hour, -time.Hour} {
+			now := time.Now()
+			SetBounds(now, now.Add(offset), now.Add(offset))
+			for range 3 {
+				time.Sleep(time.Minute)
+				now = time.Now()
+				SetBounds(now, now.Add(min(offset, 0)), now.Add(max(offset, 0)))
+				require.InDelta(t, offset, time.Until(Now()), float64(tolerance))
+			}
+			// The other clocks prove that the correction is too large.
+			SetBounds(now, now.Add(min(offset/2, 0)), now.Add(max(offset/2, 0)))
+			require.InDelta(t, offset/2, time.Until(Now()), float64(tolerance))
+			SetBounds(now, now, now)
+			require.Zero(t, time.Until(Now()))
+		}
+	})
+}
+
+func TestOnlyTheFirstWaitForBoundsTimesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ExpectBounds(time.Second)
+		start := time.Now()
+		for range 2 {
+			require.NoError(t, WaitForBounds(t.Context()))
+			require.Equal(t, time.Second, time.Since(start))
+		}
+	})
+}

@@ -25,6 +25,6 @@ The `Date` header also kept the local clock, which an SDK adopted for its signat
 
 **Cost.** Five small calls every 2 s from each gateway, scheduler and metadata node.
 
-**What stays.** A node that starts with a wrong clock uses it until its first reading, which follows its registration.
+**What stayed.** [N1054 and N1055](n1054-wrong-clock-beside-a-fault.md): a wrong clock beside a silent replica.
 
 **Tests.** `TestGatewayWithASlowClockDatesVersionsByTheReplicas`, `TestOnlyAWrongLocalClockIsCorrected`, `TestWrongClockOfAProposerExpiresNoCompletion`. The tester's scripts ran on real processes.

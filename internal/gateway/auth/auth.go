@@ -50,6 +50,8 @@ type Authenticator struct {
 	findAccount func(ctx context.Context, accessKeyID string) (user *clusterpb.User, secret string, err error)
 	getTime     func() time.Time
 	signingKeys signingKeyCache
+	// WaitForClock, unless nil, precedes each verification. Its error is transient.
+	WaitForClock func(context.Context) error
 }
 
 func (a *Authenticator) requireAccount(ctx context.Context, accessKeyID string) (*clusterpb.User, string, error) {
@@ -80,6 +82,11 @@ func (a *Authenticator) Authenticate(request *http.Request) (*clusterpb.User, er
 
 // Verify is Authenticate for a caller that has parsed the query. It initializes payload and does not modify request.
 func (a *Authenticator) Verify(request *http.Request, query Query, payload *Payload) (*clusterpb.User, error) {
+	if a.WaitForClock != nil {
+		if err := a.WaitForClock(request.Context()); err != nil {
+			return nil, err
+		}
+	}
 	if query.IsVersion2() {
 		return a.verifyVersion2(request, query, payload)
 	}
