@@ -36,6 +36,7 @@ It is a bound on starvation, and gains at most a few percent on a quiet machine.
 
 ## What remains
 
-The weight was measured with cgroup v1 only. A runner still mounts and unmounts an input at that weight: [input-mounts.md](input-mounts.md) has the design that avoided it.
+The weight was measured with cgroup v1 only. For v2 it was checked by reading: a weight counts among siblings, from 1 to 10,000 with a default of 100, and the tasks' cgroup, or `mobula-tasks.service`, has 10 beside each node's.
+A runner still mounts and unmounts an input at that weight: [input-mounts.md](input-mounts.md) has the design that avoided it.
 Without cgroups and without automatic groups, only a thread's own policy counts. Nice 19 in place of `SCHED_IDLE` would give 300 tasks four times the weight of a node's thread, so they keep `SCHED_IDLE`.
 The child process that checks a compressed input has it too, inside its node's own cgroup. It yields to that node alone.

@@ -10,6 +10,7 @@
 That grows with the file: minutes for a look at the first read of 40 GB. It also fails every right answer whose corruption lies beyond what was read, since a checksum does not say where that is.
 A bound on the size would make the verdict depend on it, and leave the files that matter. So it was not kept.
 
-**Not tried.** Walking the frames of zstd with a dictionary, and the footer of xz with a filter that the decoder lacks, which would find their truncations.
+**Fixed in part.** A truncation of zstd with a dictionary, or of xz with a filter that the decoder lacks, passed too. The check now follows the blocks of the one, and verifies the last footer of the other.
+The attribute of an intact file has a new name, since an earlier check may have marked such a file. `TestEveryTruncationIsFound` covers both.
 
 **Test.** `TestKnownBugCorruptionPassesIfTheTaskStopsBeforeItsChecksum`.

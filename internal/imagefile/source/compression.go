@@ -2,15 +2,10 @@ package source
 
 import (
 	"bufio"
-	"bytes"
-	"compress/bzip2"
 	"context"
 	"io"
 
-	"github.com/klauspost/compress/gzip"
-	"github.com/klauspost/compress/zstd"
-	"github.com/mikelolasagasti/xz"
-
+	"github.com/mobula-store/mobula/internal/compression"
 	"github.com/mobula-store/mobula/internal/contextio"
 )
 
@@ -23,26 +18,14 @@ func readDecompressed(
 	source io.Reader,
 	observer io.Writer,
 	consume func(io.Reader) error,
-) (err error) {
+) error {
 	buffered := bufio.NewReaderSize(source, readBufferSize)
-	content := io.Reader(buffered)
-	switch magic, peekErr := buffered.Peek(10); {
-	case peekErr != nil && peekErr != io.EOF: //nolint:errorlint // A wrapped EOF is a truncated source, not its end.
-		return peekErr
-	case bytes.HasPrefix(magic, []byte("\x1f\x8b")):
-		content, err = gzip.NewReader(buffered)
-	case bytes.HasPrefix(magic, []byte("\xfd7zXZ\x00")):
-		content, err = xz.NewReader(buffered, xz.DefaultDictMax)
-	case bytes.HasPrefix(magic, []byte("BZh")) && bytes.HasSuffix(magic, []byte("1AY&SY")):
-		content = bzip2.NewReader(buffered)
-	case bytes.HasPrefix(magic, []byte("\x28\xb5\x2f\xfd")):
-		decoder, err := zstd.NewReader(buffered)
-		if err != nil {
-			return err
-		}
-		defer decoder.Close()
-		content = decoder
+	header, err := buffered.Peek(compression.HeaderSize)
+	if err != nil && err != io.EOF { //nolint:errorlint // A wrapped EOF is a truncated source, not its end.
+		return err
 	}
+	decoder := compression.Decoder{WindowSize: compression.MaxWindowSize}
+	content, err := decoder.Open(compression.DetectFormat(header), buffered)
 	if err != nil {
 		return err
 	}

@@ -2,11 +2,13 @@ package source
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -20,10 +22,17 @@ import (
 // activationScript prints the variables after its arguments have run. Like conda, it ignores their statuses.
 const activationScript = `%s for _script; do . "$_script"; done >&2; %s command -p env -0`
 
+// plainCharacters is a class of those that the shell does not interpret.
+const plainCharacters = `\w./:+=,@%-`
+
 var (
-	plainAssignmentPattern = regexp.MustCompile(`^[A-Za-z]\w*=[\w./:+=,@%-]*$`)
+	plainAssignmentPattern  = regexp.MustCompile(`^[A-Za-z]\w*=[` + plainCharacters + `]*$`)
+	specialCharacterPattern = regexp.MustCompile(`[^` + plainCharacters + `]`)
 	// activeNamePattern matches the variables by which the shell, the loader or an interpreter selects code.
-	activeNamePattern = regexp.MustCompile(`^(BASH|LD_|PERL|PYTHON|GLIBC_)|(PATH|OPTS?|OPTIONS|LIBS?)$|^(ENV|HOME|IFS|PS4)$`)
+	activeNamePattern = regexp.MustCompile(`^(BASH|LD_|PERL|PYTHON|GLIBC_)|(PATH|OPTS?|OPTIONS|LIBS?)$|^ENV$`)
+	// shellNamePattern matches the variables that bash sets itself. The image takes those from its base alone.
+	shellNamePattern = regexp.MustCompile(`^(_|SHLVL|(OLD)?PWD|E?UID|PPID|GROUPS|S?RANDOM|SECONDS|EPOCH(SECONDS|REALTIME)|LINENO|HISTCMD|FUNCNAME|DIRSTACK|` +
+		`PIPESTATUS|IFS|PS[124]|OPT(IND|ERR)|COMP_WORDBREAKS|SHELLOPTS|BASH(OPTS|PID|_VERSION|_VERSINFO|_SUBSHELL|_COMMAND|_ARGV0|_EXECUTION_STRING)?)$`)
 )
 
 // taskHomeDirectory replaces the temporary $HOME of the scripts in their values.
@@ -41,55 +50,102 @@ func (b *Builder) activateConda(ctx context.Context, prefix string) error {
 		return err
 	}
 	own = append(own, variables...)
-	// The base is another user's text, and a value such as that of BASH_ENV would run here. So the scripts get a plain
-	// value as a variable that is not exported while they run, and a marker for any other.
-	var markers, replacements []string
-	var declarations, exports string
-	for _, assignment := range b.config.Environment {
-		name, value, _ := strings.Cut(assignment, "=")
-		isOwn := slices.ContainsFunc(own, func(other string) bool { return strings.HasPrefix(other, name+"=") })
-		if plainAssignmentPattern.MatchString(assignment) && !activeNamePattern.MatchString(name) && !isOwn {
-			declarations, exports = declarations+"declare "+assignment+"\n", exports+"export "+name+"\n"
-			continue
-		}
-		marker := "/dev/null/" + name + "/base"
-		markers, replacements = append(markers, name+"="+marker), append(replacements, marker, value)
-	}
+	run := activation{prefix: prefix, base: slices.Clone(b.config.Environment), own: own, scripts: listLocalFiles(prefix, "etc/conda/activate.d/*.sh")}
 	b.setEnvironment(append(b.config.Environment, own...))
-	scripts := listLocalFiles(prefix, "etc/conda/activate.d/*.sh")
-	if len(scripts) == 0 {
+	if len(run.scripts) == 0 {
 		return nil
 	}
+	run.basePath = (&imagefile.Config{Environment: b.config.Environment}).GetSearchPath(imagefile.DefaultPathMarker)
+	values, err := run.findValues(ctx)
+	assignments := b.config.Environment
+	for name, value := range values {
+		assignments = append(assignments, name+"="+value)
+	}
+	b.setEnvironment(assignments)
+	return err
+}
+
+// activation runs the scripts of a prefix. The base is another user's text, and a value such as that of BASH_ENV would run here.
+// So the scripts get a plain value as a variable that is not exported while they run, and a marker for any other.
+type activation struct {
+	prefix, basePath string
+	// base and own are assignments.
+	base, own, scripts []string
+}
+
+// markerDirectory starts each marker. No file can lie below it.
+const markerDirectory = os.DevNull + "/mobula-"
+
+func formatOpaqueMarker(name, _ string) string { return markerDirectory + name + "/base" }
+
+// formatSimilarMarker keeps the plain text of value, and puts each element of a search path below markerDirectory.
+func formatSimilarMarker(name, value string) string {
+	start := markerDirectory + name + "/"
+	return start + strings.ReplaceAll(specialCharacterPattern.ReplaceAllString(value, "_"), ":", ":"+start)
+}
+
+// findValues returns the variables that the scripts set. A marker stands for its value only in a concatenation, so it fails if they depend on the marker's form.
+func (a activation) findValues(ctx context.Context) (map[string]string, error) {
+	values, markedNames, err := a.runScripts(ctx, formatOpaqueMarker)
+	if err != nil || len(markedNames) == 0 {
+		return values, err
+	}
+	similar, _, similarErr := a.runScripts(ctx, formatSimilarMarker)
+	repeated, _, repeatedErr := a.runScripts(ctx, formatOpaqueMarker) // A value such as the time differs anyway.
+	if err := cmp.Or(similarErr, repeatedErr); err != nil {
+		return nil, err
+	}
+	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(values)), maps.Keys(similar)) {
+		if strings.Contains(values[name], markerDirectory) || values[name] != similar[name] && values[name] == repeated[name] {
+			return nil, fmt.Errorf("a script of etc/conda/activate.d derives %s from the text of one of the base's variables %v, which scripts do not see here; "+
+				"set that variable with 'conda env config vars', or give --no-activation", name, markedNames)
+		}
+	}
+	return values, nil
+}
+
+// runScripts returns the variables that the scripts set, with each marker replaced, and the variables that had one.
+func (a activation) runScripts(ctx context.Context, formatMarker func(name, value string) string) (values map[string]string, markedNames []string, _ error) {
 	home, err := os.MkdirTemp("", "mobula-activation-")
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	defer os.RemoveAll(home)
-	command := exec.CommandContext(ctx, "bash", append([]string{"-c", fmt.Sprintf(activationScript, declarations, exports), "bash"}, scripts...)...)
-	command.Dir, command.Env = home, slices.Concat(markers, own, []string{"HOME=" + home, "PATH=" + prefix + "/bin:" + systemPath})
+	environment := append(slices.Clone(a.own), "HOME="+home, "PATH="+a.prefix+"/bin:"+systemPath)
+	replacements := []string{home, taskHomeDirectory}
+	var declarations, exports string
+	for _, assignment := range a.base {
+		switch name, value, _ := strings.Cut(assignment, "="); {
+		case shellNamePattern.MatchString(name), slices.ContainsFunc(environment, func(other string) bool { return strings.HasPrefix(other, name+"=") }):
+		case plainAssignmentPattern.MatchString(assignment) && (value == "" || !activeNamePattern.MatchString(name)):
+			declarations, exports = declarations+"declare "+assignment+"\n", exports+"export "+name+"\n"
+		default:
+			marker := formatMarker(name, value)
+			environment, replacements, markedNames = append(environment, name+"="+marker), append(replacements, marker, value), append(markedNames, name)
+		}
+	}
+	command := exec.CommandContext(ctx, "bash", append([]string{"-c", fmt.Sprintf(activationScript, declarations, exports), "bash"}, a.scripts...)...)
 	var stderr bytes.Buffer
-	command.Stderr = &stderr
+	command.Dir, command.Env, command.Stderr = home, environment, &stderr
 	output, err := command.Output()
 	if err != nil || len(output) == 0 {
-		return errors.Join(fmt.Errorf("a script of etc/conda/activate.d has ended the shell: %.1000q", &stderr), err)
+		return nil, nil, errors.Join(fmt.Errorf("a script of etc/conda/activate.d has ended the shell: %.1000q", &stderr), err)
 	}
-	basePath := (&imagefile.Config{Environment: b.config.Environment}).GetSearchPath(imagefile.DefaultPathMarker)
-	assignments, replacer := b.config.Environment, strings.NewReplacer(append(replacements, home, taskHomeDirectory)...)
+	values, replacer := map[string]string{}, strings.NewReplacer(replacements...)
 	for assignment := range strings.SplitSeq(strings.TrimSuffix(string(output), "\x00"), "\x00") {
-		name, _, _ := strings.Cut(assignment, "=")
-		if slices.Contains(command.Env, assignment) || slices.Contains([]string{"_", "SHLVL", "PWD", "OLDPWD"}, name) {
+		name, value, _ := strings.Cut(assignment, "=")
+		if slices.Contains(environment, assignment) || shellNamePattern.MatchString(name) {
 			continue
 		}
 		if name == "PATH" {
-			if err := checkLeadingDirectories(prefix, strings.TrimPrefix(assignment, "PATH=")); err != nil {
-				return err
+			if err := checkLeadingDirectories(a.prefix, value); err != nil {
+				return nil, nil, err
 			}
-			assignment = strings.Replace(assignment, prefix+"/bin:"+systemPath, basePath, 1)
+			value = strings.Replace(value, a.prefix+"/bin:"+systemPath, a.basePath, 1)
 		}
-		assignments = append(assignments, replacer.Replace(assignment))
+		values[name] = replacer.Replace(value)
 	}
-	b.setEnvironment(assignments)
-	return nil
+	return values, markedNames, nil
 }
 
 // checkLeadingDirectories fails if searchPath selects another program than a task's PATH, which starts with the prefix's bin.

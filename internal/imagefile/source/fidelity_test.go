@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bytes"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"testing"
@@ -126,24 +127,55 @@ func TestEnvironmentOfTheBaseRunsNothingDuringTheActivation(t *testing.T) {
 	require.Equal(t, []string{startup, "CONDA_PREFIX=" + prefix, "LIBS=" + prefix + "/lib:/opt/lib"}, image.config.Environment)
 }
 
-// activateOnBase returns the variables after a script has derived BUILD from the base's GENOME.
-func activateOnBase(t *testing.T, genome string) []string {
+// activateOnBase returns the variables after script has run on a base with these assignments.
+func activateOnBase(t *testing.T, script string, base ...string) ([]string, error) {
 	prefix := t.TempDir()
 	imagetest.WriteFile(t, prefix+"/conda-meta/history", "")
-	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/a.sh", `export BUILD=${GENOME%.fa}; STEP=2`)
+	imagetest.WriteFile(t, prefix+"/etc/conda/activate.d/a.sh", script)
 	image, err := buildImage(t, func(builder *Builder) error {
-		builder.setEnvironment([]string{"GENOME=" + genome, "STEP=1"})
+		builder.setEnvironment(base)
 		return builder.AddPrefix(t.Context(), []string{prefix})
 	})
-	require.NoError(t, err)
-	return image.config.Environment
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(image.config.Environment, func(assignment string) bool { return assignment == "CONDA_PREFIX="+prefix }), nil
 }
 
 func TestActivationSeesPlainValuesOfTheBase(t *testing.T) {
-	require.Subset(t, activateOnBase(t, "/ref/hg38.fa"), []string{"BUILD=/ref/hg38", "GENOME=/ref/hg38.fa", "STEP=2"})
+	environment, err := activateOnBase(t, `export BUILD=${GENOME%.fa} PERL5LIB=/a${PERL5LIB:+:$PERL5LIB}; STEP=2`, "GENOME=/ref/hg38.fa", "STEP=1", "PERL5LIB=")
+	require.NoError(t, err)
+	require.Equal(t, []string{"BUILD=/ref/hg38", "GENOME=/ref/hg38.fa", "PERL5LIB=/a", "STEP=2"}, environment)
 }
 
-func TestKnownBugActivationEditsAMarker(t *testing.T) {
-	environment := activateOnBase(t, "/my ref/hg38.fa")
-	testenv.ExpectBugIf(t, "N948", slices.Contains(environment, "BUILD=/my ref/hg38.fa"), "the variables are %q", environment)
+func TestActivationKeepsTheBasesValuesOfBashsOwnVariables(t *testing.T) {
+	names, err := exec.Command("env", "-i", "bash", "-c", "compgen -v").Output()
+	require.NoError(t, err)
+	var base []string
+	for name := range strings.FieldsSeq(string(names)) {
+		base = append(base, name+"=4321")
+	}
+	environment, err := activateOnBase(t, "getopts a option -a; export TOOL=1", base...)
+	require.NoError(t, err)
+	require.ElementsMatch(t, append(base, "TOOL=1"), environment)
+}
+
+func TestActivationThatEditsAMarkerIsRefused(t *testing.T) {
+	base := []string{"GENOME=/my ref/hg38.fa", "PYTHONPATH=/opt/a:/opt/b"}
+	for _, script := range []string{
+		`export A=${GENOME%.fa}`, `export A=$(dirname "$GENOME")`, `export A=${GENOME##*/}`, `export A=${PYTHONPATH%%:*}`,
+		`[[ $GENOME != *hg38* ]] || export A=1`, `[[ $GENOME == *hg38* ]] || export A=1`,
+	} {
+		_, err := activateOnBase(t, script, base...)
+		require.ErrorContains(t, err, "derives A from", script)
+	}
+	environment, err := activateOnBase(t, `export A="$GENOME.fai" PYTHONPATH=/c:$PYTHONPATH TIME=$EPOCHREALTIME`, base...)
+	require.NoError(t, err)
+	require.Subset(t, environment, []string{"A=/my ref/hg38.fa.fai", "PYTHONPATH=/c:/opt/a:/opt/b"})
+}
+
+func TestKnownBugProgramOfTheActivationLacksTheBasesVariables(t *testing.T) {
+	environment, err := activateOnBase(t, `export COPY=$(printenv GENOME)`, "GENOME=hg38")
+	require.NoError(t, err)
+	testenv.ExpectBugIf(t, "N948", slices.Contains(environment, "COPY="), "the variables are %q", environment)
 }

@@ -189,7 +189,7 @@ func TestInvalidArchivesAreRejected(t *testing.T) {
 		"invalid tar header":         bytes.Repeat([]byte("text"), 1000),
 		"limit of 256 GiB":           oversized.Bytes(),
 		"it is a SIF file":           []byte("#!/usr/bin/env run-singularity\n\x00SIF_MAGIC\x00"),
-		"invalid checksum":           compressed.Bytes(),
+		"wrong checksum":             compressed.Bytes(),
 	} {
 		_, err := importLocation(t, writeTemporaryFile(t, archive))
 		require.ErrorContains(t, err, expected)

@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/compression"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -20,9 +21,9 @@ type compressedOutput struct {
 }
 
 func (c *compressedOutput) Write(data []byte) (int, error) {
-	if missingSize := inputcheck.HeaderSize - len(c.header); missingSize > 0 {
+	if missingSize := compression.HeaderSize - len(c.header); missingSize > 0 {
 		c.header = append(c.header, data[:min(missingSize, len(data))]...)
-		c.isUncompressed = len(c.header) == inputcheck.HeaderSize && inputcheck.DetectFormat(c.header) == ""
+		c.isUncompressed = len(c.header) == compression.HeaderSize && compression.DetectFormat(c.header) == ""
 	}
 	if c.isUncompressed {
 		return len(data), nil
@@ -32,7 +33,7 @@ func (c *compressedOutput) Write(data []byte) (int, error) {
 
 // findDamage follows the last write. It returns the failure of the task, or nil.
 func (c *compressedOutput) findDamage(ctx context.Context) (failure *jobpb.Failure, _ error) {
-	if inputcheck.DetectFormat(c.header) == "" {
+	if compression.DetectFormat(c.header) == "" {
 		return nil, nil
 	}
 	check := inputcheck.NewStream(ctx)

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/compression"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
@@ -100,9 +101,9 @@ func (e *execution) mayBeDamaged(plainPath string) (bool, error) {
 	}
 	var header bytes.Buffer
 	extent := shuffle.NewPinnedExtent(e.plan, e.attempt.task.Input)
-	extent.Length = min(extent.Length, inputcheck.HeaderSize)
+	extent.Length = min(extent.Length, compression.HeaderSize)
 	err := shuffle.CopyExtent(e.ctx, e.agent.config.Objects, extent, &header)
-	return inputcheck.DetectFormat(header.Bytes()) != "", err
+	return compression.DetectFormat(header.Bytes()) != "", err
 }
 
 // isMostlyCached is false where the kernel lacks cachestat.

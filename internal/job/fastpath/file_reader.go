@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 	"github.com/mobula-store/mobula/internal/job/fastpath/filter"
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
 const (

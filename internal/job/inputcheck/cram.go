@@ -6,6 +6,8 @@ import (
 	"hash/crc32"
 	"io"
 	"math/bits"
+
+	"github.com/mobula-store/mobula/internal/compression"
 )
 
 // From version 3 on, a CRC covers each container's header and each block as it is stored, so nothing is decompressed.
@@ -41,7 +43,7 @@ func (d *decoder) decodeCRAM() error {
 	p.hasCRCs = hasCRAMChecksums(p.readBytes(cramDefinitionSize))
 	isEOF := p.parseContainer(true)
 	for p.err == nil && !d.isAtEnd() {
-		if next, _ := d.source.Peek(cramDefinitionSize); isEOF && DetectFormat(next) == CRAM {
+		if next, _ := d.source.Peek(cramDefinitionSize); isEOF && compression.DetectFormat(next) == compression.CRAM {
 			p.hasCRCs = hasCRAMChecksums(p.readBytes(cramDefinitionSize))
 			isEOF = p.parseContainer(true)
 		} else {

@@ -1,11 +1,11 @@
+// Package inputcheck decides whether a compressed file is intact, and whether a task has read as far as its damage.
+// See journal/damaged-inputs.md.
 package inputcheck
 
 import (
 	"bufio"
 	"bytes"
-	"compress/bzip2"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -13,15 +13,13 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/klauspost/compress/zstd"
-	"github.com/mikelolasagasti/xz"
-
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
+	"github.com/mobula-store/mobula/internal/compression"
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 )
 
 // Damage is the first defect of a file.
 type Damage struct {
-	Format Format
+	Format compression.Format
 	// Offset is how many bytes a program must read before it can find the defect. It is the size of a truncated file.
 	Offset int64
 	// IsTruncation means that the file ends too early.
@@ -40,8 +38,7 @@ type limits struct{ windowSize, decodedSize int64 }
 var (
 	// smallLimits admit the default levels of all formats, for about 10 MiB of memory and at most a second of CPU time.
 	smallLimits = limits{windowSize: 8 << 20, decodedSize: 32 << 20}
-	// fullLimits admit zstd --long=31, and the largest dictionary of xz.
-	fullLimits = limits{windowSize: 2 << 30, decodedSize: math.MaxInt64}
+	fullLimits  = limits{windowSize: compression.MaxWindowSize, decodedSize: math.MaxInt64}
 )
 
 const (
@@ -54,10 +51,7 @@ const (
 var (
 	// ErrTooCostly means that CheckSmall has left the decision to Check.
 	ErrTooCostly = errors.New("the file exceeds the limits of a small check")
-	// errUnsupported is a valid feature that the decoder lacks. Such a file counts as intact.
-	errUnsupported = errors.New("unsupported feature")
-	errChecksum    = errors.New("wrong checksum")
-	errGarbage     = errors.New("other data follows the compressed data")
+	errChecksum  = errors.New("wrong checksum")
 )
 
 // missingEndError is a truncation between two units of a format.
@@ -82,9 +76,7 @@ type decoder struct {
 
 	buffer     [32 << 10]byte
 	gzipReader *gunzip.Reader
-	xzReader   *xz.Reader
-	// zstdReader and xzReader have limits.windowSize.
-	zstdReader *zstd.Decoder
+	streams    compression.Decoder
 }
 
 // countingReader keeps the reader's own error apart from those of the format.
@@ -112,7 +104,7 @@ func Check(ctx context.Context, source io.Reader) (*Damage, error) {
 
 // CheckSmall is Check with a bound on its time and memory. Beyond that it returns ErrTooCostly.
 func CheckSmall(data []byte) (*Damage, error) {
-	if DetectFormat(data) == "" {
+	if compression.DetectFormat(data) == "" {
 		return nil, nil
 	}
 	d := smallDecoders.Get().(*decoder)
@@ -132,25 +124,21 @@ func (d *decoder) reset(ctx context.Context, source io.Reader, bounds limits) {
 // checkFile must get the same bounds.windowSize in each call.
 func (d *decoder) checkFile(ctx context.Context, source io.Reader, bounds limits) (*Damage, error) {
 	d.reset(ctx, source, bounds)
-	header, _ := d.source.Peek(HeaderSize)
-	format := DetectFormat(header)
+	header, _ := d.source.Peek(compression.HeaderSize)
+	format := compression.DetectFormat(header)
 	var err error
 	switch format {
-	case Gzip, BGZF:
+	case compression.Gzip, compression.BGZF:
 		err = d.decodeGzip(func(int64) bool { return false })
-	case CRAM:
+	case compression.CRAM:
 		err = d.decodeCRAM()
-	case Bzip2:
-		err = d.decodeBzip2()
-	case XZ:
-		err = d.decodeXZ()
-	case Zstd:
-		err = d.decodeZstd()
+	case compression.Bzip2, compression.XZ, compression.Zstd:
+		err = d.decodeStreams(format)
 	}
 	switch {
 	case d.input.err != nil:
 		return nil, d.input.err
-	case err == nil, errors.Is(err, errUnsupported):
+	case err == nil, errors.Is(err, compression.ErrUnsupported):
 		return nil, nil
 	case errors.Is(err, ErrTooCostly), ctx.Err() != nil:
 		return nil, errors.Join(ctx.Err(), err)
@@ -158,7 +146,7 @@ func (d *decoder) checkFile(ctx context.Context, source io.Reader, bounds limits
 	return d.describeDamage(format, err), nil
 }
 
-func (d *decoder) describeDamage(format Format, cause error) *Damage {
+func (d *decoder) describeDamage(format compression.Format, cause error) *Damage {
 	offset := d.getOffset()
 	if !errors.Is(cause, io.ErrUnexpectedEOF) && !errors.Is(cause, io.EOF) {
 		reason := strings.TrimPrefix(cause.Error(), string(format)+": ")
@@ -198,46 +186,6 @@ func (d *decoder) copyContent(output io.Writer, content io.Reader) (size int64, 
 	return size, d.ctx.Err()
 }
 
-// skipPadding consumes the rest of the file, which must be zeros, as a tape or a block device leaves them.
-func (d *decoder) skipPadding() error {
-	for d.ctx.Err() == nil {
-		if value, err := d.source.ReadByte(); err != nil {
-			return nil //nolint:nilerr // countingReader keeps an error other than io.EOF.
-		} else if value != 0 {
-			return errGarbage
-		}
-	}
-	return d.ctx.Err()
-}
-
-// recentBytesReader keeps the last bytes that the bzip2 decoder, which takes single ones, has read.
-type recentBytesReader struct {
-	*bufio.Reader
-	// recentBytes has the last eight, and earlierBytes the eight before them.
-	earlierBytes, recentBytes uint64
-}
-
-func (r *recentBytesReader) ReadByte() (byte, error) {
-	value, err := r.Reader.ReadByte()
-	if err == nil {
-		r.earlierBytes, r.recentBytes = r.earlierBytes<<8|r.recentBytes>>56, r.recentBytes<<8|uint64(value)
-	}
-	return value, err
-}
-
-// endsWithOneZero reports whether the last bytes are the end magic of a stream, its checksum, up to seven bits of padding
-// and a zero. The decoder has then verified that checksum, and has taken the zero for the start of another stream.
-func (r *recentBytesReader) endsWithOneZero() bool {
-	const checksumBits, magicBits = 32, 48
-	endMagic := binary.BigEndian.Uint64([]byte("\x00\x00" + bzip2EndMagic))
-	for shift := 8 + checksumBits; shift < 16+checksumBits && byte(r.recentBytes) == 0; shift++ {
-		if (r.earlierBytes<<(64-shift)|r.recentBytes>>shift)&(1<<magicBits-1) == endMagic {
-			return true
-		}
-	}
-	return false
-}
-
 // bzip2BlockTracker sets bzip2BlockStart. One Read consumes a whole block, in whose tables libbz2 may stop much sooner.
 type bzip2BlockTracker struct {
 	*decoder
@@ -249,77 +197,23 @@ func (r bzip2BlockTracker) Read(buffer []byte) (int, error) {
 	return r.content.Read(buffer)
 }
 
-func (d *decoder) decodeBzip2() error {
-	source := &recentBytesReader{Reader: d.source}
-	_, err := d.copyContent(io.Discard, bzip2BlockTracker{d, bzip2.NewReader(source)})
-	if errors.Is(err, io.ErrUnexpectedEOF) && source.endsWithOneZero() {
-		return nil
-	}
-	if !errors.Is(err, bzip2.StructuralError("bad magic value in continuation file")) {
-		return err
-	}
-	if uint16(source.recentBytes) != 0 {
-		return errGarbage
-	}
-	return d.skipPadding()
-}
-
-func (d *decoder) decodeXZ() (err error) {
-	if d.margin = maxMargin; d.xzReader == nil {
-		d.xzReader, _ = xz.NewReader(nil, uint32(d.limits.windowSize)) // It has nothing to read yet.
-	}
-	if err = d.xzReader.Reset(d.source); err == nil {
-		_, err = d.copyContent(io.Discard, d.xzReader)
-	}
-	switch {
-	case errors.Is(err, xz.ErrMemlimit) && d.limits.windowSize < fullLimits.windowSize:
-		return ErrTooCostly
-	// A CRC protects each of these options, so no corruption has caused them.
-	case errors.Is(err, xz.ErrMemlimit), errors.Is(err, xz.ErrOptions), errors.Is(err, xz.ErrUnsupportedCheck):
-		return errUnsupported
-	case errors.Is(err, xz.ErrBuf) && d.isAtEnd():
-		return io.ErrUnexpectedEOF
-	}
-	return err
-}
-
-// shortReadDetector notes an end of the file inside a field. The zstd decoder takes that for a regular end if the field
-// is a frame's magic number, whose first byte it reads alone.
-type shortReadDetector struct {
-	reader       io.Reader
-	hasShortRead bool
-	lastSize     int
-}
-
-func (r *shortReadDetector) Read(buffer []byte) (int, error) {
-	count, err := r.reader.Read(buffer)
-	if err != nil {
-		r.hasShortRead = r.hasShortRead || len(buffer) > 1 || r.lastSize > 0
-	}
-	r.lastSize = len(buffer) - count
-	return count, err
-}
-
-func (d *decoder) decodeZstd() (err error) {
-	if d.margin = maxMargin; d.zstdReader == nil {
-		d.zstdReader, err = zstd.NewReader(nil, zstd.WithDecoderConcurrency(1),
-			zstd.WithDecoderMaxWindow(uint64(d.limits.windowSize)))
-	}
-	source := &shortReadDetector{reader: d.source}
-	if err == nil {
-		err = d.zstdReader.Reset(source)
+// decodeStreams decodes bzip2, xz or zstd.
+func (d *decoder) decodeStreams(format compression.Format) error {
+	d.streams.WindowSize = d.limits.windowSize
+	content, err := d.streams.Open(format, d.source)
+	if format == compression.Bzip2 {
+		content = bzip2BlockTracker{d, content}
+	} else {
+		d.margin = maxMargin
 	}
 	if err == nil {
-		_, err = d.copyContent(io.Discard, d.zstdReader)
+		_, err = d.copyContent(io.Discard, content)
 	}
-	exceedsWindow := errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded)
-	switch {
+	switch exceedsWindow := errors.Is(err, compression.ErrWindowTooLarge); {
 	case exceedsWindow && d.limits.windowSize < fullLimits.windowSize:
 		return ErrTooCostly
-	case errors.Is(err, zstd.ErrUnknownDictionary):
-		return errUnsupported
-	case err == nil && source.hasShortRead:
-		return io.ErrUnexpectedEOF
+	case exceedsWindow && format == compression.XZ: // A CRC protects that field, so no corruption has caused it.
+		return compression.ErrUnsupported
 	}
 	return err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/compression"
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
@@ -55,22 +56,25 @@ func findDamage(t testing.TB, data []byte) *Damage {
 
 const cramWriter = "samtools view --no-PG -O cram,seqs_per_slice=500,version="
 
+// dictionaryWriter yields a frame that the check cannot decode.
+const dictionaryWriter = "seq 9000 | split -l 50 - s; zstd -q --train s* -o d --maxdict 2000 2>/dev/null; zstd -c -D d"
+
 var toolCases = []struct {
-	format         Format
+	format         compression.Format
 	writer, reader string
 }{
-	{Gzip, "gzip", "gzip -dc"},
-	{Gzip, "cat >f; head -c 9000 f | gzip -1; gzip </dev/null; tail -c +9001 f >rest; pigz -c rest", "gzip -dc"},
-	{BGZF, "bgzip", "cat >f.gz; gzip -t f.gz && bgzip -dc f.gz"},
-	{BGZF, "samtools view --no-PG -b", "cat >f; gzip -t <f && samtools view f"},
-	{CRAM, cramWriter + "3.0", "cat >f; samtools view f"},
-	{CRAM, cramWriter + "3.1 2>/dev/null", "cat >f; samtools view f"},
-	{Bzip2, "bzip2 -1", "bzip2 -dc"},
-	{Bzip2, "cat >f; head -c 9000 f | bzip2; bzip2 </dev/null; tail -c +9001 f | bzip2", "bzip2 -dc"},
-	{XZ, "xz -0", "xz -dc"},
-	{XZ, "cat >f; head -c 9000 f | xz -0 -C sha256; head -c 8 /dev/zero; tail -c +9001 f | xz -0 -C crc32 --block-size 50000", "xz -dc"},
-	{Zstd, "zstd", "zstd -dc --long=31"},
-	{Zstd, "cat >f; head -c 9000 f | pzstd -q; tail -c +9001 f >rest; zstd -c rest", "zstd -dc --long=31"},
+	{compression.Gzip, "gzip", "gzip -dc"},
+	{compression.Gzip, "cat >f; head -c 9000 f | gzip -1; gzip </dev/null; tail -c +9001 f >rest; pigz -c rest", "gzip -dc"},
+	{compression.BGZF, "bgzip", "cat >f.gz; gzip -t f.gz && bgzip -dc f.gz"},
+	{compression.BGZF, "samtools view --no-PG -b", "cat >f; gzip -t <f && samtools view f"},
+	{compression.CRAM, cramWriter + "3.0", "cat >f; samtools view f"},
+	{compression.CRAM, cramWriter + "3.1 2>/dev/null", "cat >f; samtools view f"},
+	{compression.Bzip2, "bzip2 -1", "bzip2 -dc"},
+	{compression.Bzip2, "cat >f; head -c 9000 f | bzip2; bzip2 </dev/null; tail -c +9001 f | bzip2", "bzip2 -dc"},
+	{compression.XZ, "xz -0", "xz -dc"},
+	{compression.XZ, "cat >f; head -c 9000 f | xz -0 -C sha256; head -c 8 /dev/zero; tail -c +9001 f | xz -0 -C crc32 --block-size 50000", "xz -dc"},
+	{compression.Zstd, "zstd", "zstd -dc --long=31"},
+	{compression.Zstd, "cat >f; head -c 9000 f | pzstd -q; tail -c +9001 f >rest; zstd -c rest", "zstd -dc --long=31"},
 }
 
 var variantCount = flag.Int("variants", 24, "the damaged variants of each file in TestCheckAgreesWithTheTools")
@@ -83,7 +87,7 @@ func TestCheckAgreesWithTheTools(t *testing.T) {
 		t.Run(fmt.Sprint(test.format, index), func(t *testing.T) {
 			t.Parallel()
 			intact, random := compressWith(t, test.writer, content), rand.New(rand.NewPCG(uint64(index), 1))
-			require.Equal(t, test.format, DetectFormat(intact))
+			require.Equal(t, test.format, compression.DetectFormat(intact))
 			require.Nil(t, findDamage(t, intact))
 			expected := compressWith(t, test.reader, intact)
 			for variantIndex := range *variantCount {
@@ -93,20 +97,20 @@ func TestCheckAgreesWithTheTools(t *testing.T) {
 				if variant[offset] ^= 1 << random.IntN(8); isTruncated {
 					variant = variant[:offset]
 				}
-				if DetectFormat(variant) == "" {
+				if compression.DetectFormat(variant) == "" {
 					continue
 				}
 				damage := findDamage(t, variant)
 				output, isAccepted := runScript(t, test.reader, variant)
 				label := fmt.Sprintf("offset %d of %d, truncated %t: %v", offset, len(intact), isTruncated, damage)
-				isInHeader := offset < 64 || test.format == BGZF && offset >= len(intact)-28
+				isInHeader := offset < 64 || test.format == compression.BGZF && offset >= len(intact)-28
 				switch {
 				case damage == nil:
 					// A tool may refuse a field that has no checksum and no effect on the content, or a dictionary's ID.
 					require.True(t, isAccepted && bytes.HasPrefix(expected, output) || !isTruncated && isInHeader, label)
 				case isTruncated:
 					require.Equal(t, int64(offset), damage.Offset, label)
-				case test.format != CRAM && test.format != BGZF: // htslib skips some checksums.
+				case test.format != compression.CRAM && test.format != compression.BGZF: // htslib skips some checksums.
 					require.False(t, isAccepted, label)
 				}
 			}
@@ -117,7 +121,7 @@ func TestCheckAgreesWithTheTools(t *testing.T) {
 func TestEveryTruncationIsFound(t *testing.T) {
 	t.Parallel()
 	requirePrograms(t, "gzip", "bgzip", "samtools", "bzip2", "xz", "zstd")
-	for _, writer := range []string{"gzip", "bgzip", cramWriter + "2.1", cramWriter + "3.0", "bzip2 -1", "xz -0", "zstd"} {
+	for _, writer := range []string{"gzip", "bgzip", cramWriter + "2.1", cramWriter + "3.0", "bzip2 -1", "xz -0", "zstd", "xz --arm64 --lzma2=preset=0", dictionaryWriter} {
 		single := compressWith(t, writer, generateSAM(3))
 		double := slices.Concat(single, single)
 		for size := len("BZh91AY&SY"); size <= len(double); size++ {
@@ -203,7 +207,7 @@ func BenchmarkCheck(b *testing.B) {
 	content := generateSAM(200000)
 	for _, writer := range []string{"gzip", "bgzip", cramWriter + "3.0", "bzip2", "xz -1", "zstd"} {
 		data := compressWith(b, writer, content)
-		b.Run(string(DetectFormat(data)), func(b *testing.B) {
+		b.Run(string(compression.DetectFormat(data)), func(b *testing.B) {
 			b.SetBytes(int64(len(data)))
 			for b.Loop() {
 				require.Nil(b, findDamage(b, data))

@@ -13,7 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
+	"github.com/mobula-store/mobula/internal/compression"
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 )
 
 const (
@@ -21,12 +22,12 @@ const (
 	MaxSmallSize = 1 << 20
 	// intactAttribute is the extended attribute with the size of a file that is intact. A change of what counts as damage
 	// needs a new name. Damage is not kept, because a fault of this copy or of one read can have caused it.
-	intactAttribute = "user.mobula.intact.1"
+	intactAttribute = "user.mobula.intact.2"
 )
 
 // File is one user's handle of a compressed file whose bytes never change.
 type File struct {
-	format Format
+	format compression.Format
 	size   int64
 	// The file is data, unless path is set.
 	path string
@@ -61,7 +62,7 @@ var scans = struct {
 
 // NewFile returns nil unless data is compressed.
 func NewFile(data []byte) *File {
-	format := DetectFormat(data)
+	format := compression.DetectFormat(data)
 	if format == "" {
 		return nil
 	}
@@ -80,8 +81,8 @@ func OpenFile(path string) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	header, err := io.ReadAll(io.LimitReader(handle, HeaderSize))
-	file := &File{format: DetectFormat(header), size: info.Size(), path: path}
+	header, err := io.ReadAll(io.LimitReader(handle, compression.HeaderSize))
+	file := &File{format: compression.DetectFormat(header), size: info.Size(), path: path}
 	if file.format == "" || err != nil {
 		return nil, err
 	}
@@ -157,7 +158,7 @@ func (f *File) FindDamage(ctx context.Context, ranges []Range) (_ *Damage, evide
 		return nil, evidence, err
 	case damage != nil && damage.Offset <= prefixSize:
 		return damage, Range{damage.Offset - 1, prefixSize}, nil
-	case len(others) == 0, !f.format.isSeekable(), f.IsKnownIntact():
+	case len(others) == 0, !f.format.IsSeekable(), f.IsKnownIntact():
 		return nil, evidence, nil
 	}
 	suspect, err := f.findSuspectRange(ctx, others)

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/compression"
 )
 
 func writeFile(t *testing.T, data []byte) string {
@@ -53,7 +55,7 @@ func TestOnlyDamageThatWasReadCounts(t *testing.T) {
 		require.False(t, isDamageMet(t, intact, start, middle, tail), writer)
 		require.False(t, isDamageMet(t, intact, Range{0, size}), writer)
 
-		truncated, isSeekable := intact[:size-100], DetectFormat(intact).isSeekable()
+		truncated, isSeekable := intact[:size-100], compression.DetectFormat(intact).IsSeekable()
 		require.False(t, isDamageMet(t, truncated), writer)
 		require.False(t, isDamageMet(t, truncated, Range{0, size - 101}), writer)
 		require.True(t, isDamageMet(t, truncated, Range{1000, size - 100}, Range{0, 1000}), writer)

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 )
 
 // decodeGzip decodes until the input ends, or isComplete holds for the offset that it has reached.

@@ -8,7 +8,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
+	"github.com/mobula-store/mobula/internal/compression"
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 )
 
 // Range is the bytes of a file from Start to before End.
@@ -48,7 +49,7 @@ func findSuspectRange(ctx context.Context, file io.ReaderAt, ranges []Range) (*R
 	d := new(decoder)
 	for _, read := range ranges {
 		var err error
-		if DetectFormat(header) == CRAM {
+		if compression.DetectFormat(header) == compression.CRAM {
 			err = d.decodeContainers(ctx, file, read, hasCRAMChecksums(header))
 		} else {
 			err = d.decodeBlocks(ctx, file, read)
@@ -72,11 +73,11 @@ func (d *decoder) decodeBlocks(ctx context.Context, file io.ReaderAt, read Range
 	window := make([]byte, read.Start-start+gunzip.BlockHeaderBytes)
 	count, _ := file.ReadAt(window, start)
 	index := bytes.LastIndex(window[:min(count, int(read.Start-start)+len(magic))], []byte(magic))
-	for index >= 0 && DetectFormat(window[index:count]) != BGZF {
+	for index >= 0 && compression.DetectFormat(window[index:count]) != compression.BGZF {
 		index = bytes.LastIndex(window[:index], []byte(magic))
 	}
 	if index < 0 {
-		return errGarbage
+		return compression.ErrTrailingData
 	}
 	d.seek(ctx, file, start+int64(index))
 	return d.decodeGzip(func(offset int64) bool {

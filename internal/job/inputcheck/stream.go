@@ -13,6 +13,8 @@ import (
 	"slices"
 	"sync"
 	"unicode/utf8"
+
+	"github.com/mobula-store/mobula/internal/compression"
 )
 
 // Stream checks the files that are joined into a task's stdin. It gets each byte before the task can read it.
@@ -76,7 +78,7 @@ func (s *Stream) StartJoinablePart(name any, size int64, copyContent func(contex
 func (s *Stream) Write(data []byte) (int, error) {
 	content := data[:max(0, min(int64(len(data)), s.current.End-s.offset))]
 	s.offset += int64(len(data))
-	if missingSize := int(min(HeaderSize, s.current.End-s.current.Start)) - len(s.header); missingSize > 0 {
+	if missingSize := int(min(compression.HeaderSize, s.current.End-s.current.Start)) - len(s.header); missingSize > 0 {
 		count := min(missingSize, len(content))
 		if s.header, content = append(s.header, content[:count]...), content[count:]; count == missingSize {
 			s.classifyPart()
@@ -88,11 +90,11 @@ func (s *Stream) Write(data []byte) (int, error) {
 
 // classifyPart follows the header of the current part.
 func (s *Stream) classifyPart() {
-	isCompressed := DetectFormat(s.header) != ""
+	isCompressed := compression.DetectFormat(s.header) != ""
 	s.mutex.Lock()
 	if last := len(s.parts) - 1; last >= 0 && s.parts[last].getJoinedEnd() == s.current.Start && !isCompressed {
 		// A short last piece may look like text.
-		if s.current.copyContent != nil && (isBinary(s.header) || len(s.header) < HeaderSize) {
+		if s.current.copyContent != nil && (isBinary(s.header) || len(s.header) < compression.HeaderSize) {
 			s.parts[last].continuations = append(s.parts[last].continuations, s.current)
 		}
 	}

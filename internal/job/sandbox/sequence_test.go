@@ -11,8 +11,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 	"github.com/mobula-store/mobula/internal/job/fastpath/filter"
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
 )
 
 func TestDecompressionEqualsGzip(t *testing.T) {

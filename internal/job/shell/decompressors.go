@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/mobula-store/mobula/internal/compression"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 )
@@ -28,19 +29,19 @@ const maxSourceFiles = 4096
 // codec describes the programs of one compressed format.
 type codec struct {
 	programs, suffixes []string
-	// formats are those that package inputcheck knows. Without any, magic starts a file.
-	formats []inputcheck.Format
+	// formats are those that package compression knows. Without any, magic starts a file.
+	formats []compression.Format
 	magic   string
 }
 
 var codecs = []codec{
 	{
 		programs: strings.Fields("gzip gunzip zcat pigz unpigz bgzip"), suffixes: []string{".gz", ".bgz", ".tgz"},
-		formats: []inputcheck.Format{inputcheck.Gzip, inputcheck.BGZF},
+		formats: []compression.Format{compression.Gzip, compression.BGZF},
 	},
-	{programs: strings.Fields("bzip2 bunzip2 bzcat"), suffixes: []string{".bz2"}, formats: []inputcheck.Format{inputcheck.Bzip2}},
-	{programs: strings.Fields("xz unxz xzcat lzma unlzma lzcat"), suffixes: []string{".xz", ".lzma"}, formats: []inputcheck.Format{inputcheck.XZ}},
-	{programs: strings.Fields("zstd unzstd zstdcat zstdmt"), suffixes: []string{".zst"}, formats: []inputcheck.Format{inputcheck.Zstd}},
+	{programs: strings.Fields("bzip2 bunzip2 bzcat"), suffixes: []string{".bz2"}, formats: []compression.Format{compression.Bzip2}},
+	{programs: strings.Fields("xz unxz xzcat lzma unlzma lzcat"), suffixes: []string{".xz", ".lzma"}, formats: []compression.Format{compression.XZ}},
+	{programs: strings.Fields("zstd unzstd zstdcat zstdmt"), suffixes: []string{".zst"}, formats: []compression.Format{compression.Zstd}},
 	{programs: strings.Fields("lz4 unlz4 lz4cat lz4c"), suffixes: []string{".lz4"}, magic: "\x04\x22\x4d\x18"},
 }
 
@@ -173,7 +174,7 @@ func (d *decompressorCall) onlyChecks() bool {
 // decodesWithReference reports whether status 0 of the call proves a zstd patch intact, which looks corrupt without its reference.
 // It accepts nil. zstdcat and zstd -f copy data that they cannot decode, so those prove nothing.
 func (d *decompressorCall) decodesWithReference() bool {
-	if d == nil || !slices.Contains(d.formats, inputcheck.Zstd) || !d.hasOption(referenceOptionPattern) {
+	if d == nil || !slices.Contains(d.formats, compression.Zstd) || !d.hasOption(referenceOptionPattern) {
 		return false
 	}
 	mayCopy := d.hasOption(forceOptionPattern) && !slices.Contains(d.arguments, "-o")
@@ -232,10 +233,10 @@ func (d *decompressorCall) addSource(sourcePath string) bool {
 
 // addFile keeps a file with these names if package inputcheck can decode it, and otherwise closes it.
 func (d *decompressorCall) addFile(file *os.File, names ...string) {
-	header := make([]byte, inputcheck.HeaderSize)
+	header := make([]byte, compression.HeaderSize)
 	size, _ := file.ReadAt(header, 0)
 	info, err := file.Stat()
-	format := inputcheck.DetectFormat(header[:size])
+	format := compression.DetectFormat(header[:size])
 	// With -f, the programs copy any other format.
 	isMisnamed := slices.ContainsFunc(names, d.isPromisedBy) && !slices.Contains(d.formats, format) && !d.hasOption(forceOptionPattern)
 	if d.isDamaged = isMisnamed || d.magic != "" && bytes.HasPrefix(header, []byte(d.magic)); format == "" || err != nil {

@@ -8,7 +8,6 @@ package split
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -17,7 +16,8 @@ import (
 	"math"
 	"slices"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
+	"github.com/mobula-store/mobula/internal/compression"
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 )
 
 const (
@@ -29,7 +29,6 @@ const (
 )
 
 var (
-	gzipMagic = []byte{0x1f, 0x8b}
 	// ErrMalformed means that the file's bytes cannot be split, whoever reads them.
 	ErrMalformed   = errors.New("the input cannot be split")
 	errNoEOFMarker = fmt.Errorf("%w: it is truncated BGZF, which lacks the EOF marker", ErrMalformed)
@@ -81,14 +80,19 @@ func (r *gzipReader) Read(data []byte) (int, error) {
 	return count, err
 }
 
-// openContent returns the uncompressed bytes of the whole file. A file that ends inside gzip's magic number is gzip.
+// openContent returns the uncompressed bytes of the whole file.
 func openContent(file *io.SectionReader) (stream *bufio.Reader, isCompressed bool, err error) {
-	magic := make([]byte, len(gzipMagic))
-	count, err := file.ReadAt(magic, 0)
+	header := make([]byte, compression.HeaderSize)
+	count, err := file.ReadAt(header, 0)
 	if ignoreEOF(err) != nil {
 		return nil, false, err
 	}
-	isCompressed = count > 0 && bytes.HasPrefix(gzipMagic, magic[:count])
+	format := compression.DetectFormat(header[:count])
+	// A command gets the content, so it could not notice that the first byte of gzip is all that is left.
+	isCompressed = format == compression.Gzip || format == compression.BGZF || string(header[:count]) == gunzip.Magic[:1]
+	if format != "" && !isCompressed {
+		return nil, false, fmt.Errorf("%w: it is %s, and neither text nor gzip or BGZF of text", ErrMalformed, format)
+	}
 	stream, err = openStream(file, 0, file.Size(), isCompressed)
 	return stream, isCompressed, err
 }

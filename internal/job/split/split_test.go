@@ -99,7 +99,7 @@ func TestPiecesHoldWholeRecords(t *testing.T) {
 func TestMalformedFilesAreRefused(t *testing.T) {
 	text := []byte(strings.Repeat("ACGT\n", 2000))
 	bgzf, plain := compressBlocks(rand.New(rand.NewPCG(1, 0)), text), compressMember(text, nil)
-	files := [][]byte{[]byte("BAM\x01\x00"), compressMember([]byte("BAM\x01\x00"), nil), gzipMagic, plain[:len(plain)-1], bgzf[:len(bgzf)-40]}
+	files := [][]byte{[]byte("BAM\x01\x00"), compressMember([]byte("BAM\x01\x00"), nil), plain[:1], plain[:2], plain[:len(plain)-1], bgzf[:len(bgzf)-40], []byte("BZh91AY&SY and no NUL")}
 	// Each of these bytes is in a block's data, its checksum or its size.
 	blockSize := int(binary.LittleEndian.Uint16(bgzf[16:])) + 1
 	for _, offset := range []int{blockSize - 12, blockSize - 6, blockSize - 4, len(bgzf) - 6} {

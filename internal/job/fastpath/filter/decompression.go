@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 )
 
 const (

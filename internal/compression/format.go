@@ -1,12 +1,12 @@
-// Package inputcheck decides whether a compressed file is intact, and whether a task has read as far as its damage.
-// It knows a format by its magic bytes, never by a name. See journal/damaged-inputs.md.
-package inputcheck
+// Package compression recognizes and decodes the compressed formats of inputs, of --split and of images. It knows a format
+// by its magic bytes, never by a name. What may follow a stream is what the format's own program accepts without a message.
+package compression
 
 import (
 	"bytes"
 	"encoding/binary"
 
-	"github.com/mobula-store/mobula/internal/job/fastpath/gunzip"
+	"github.com/mobula-store/mobula/internal/compression/gunzip"
 )
 
 // Format is the name of a compressed format. It is empty for any other data.
@@ -80,5 +80,5 @@ func skipSkippableFrames(header []byte) []byte {
 	return header
 }
 
-// isSeekable reports whether programs read parts of the format through an index.
-func (f Format) isSeekable() bool { return f == BGZF || f == CRAM }
+// IsSeekable reports whether programs read parts of the format through an index.
+func (f Format) IsSeekable() bool { return f == BGZF || f == CRAM }

@@ -11,8 +11,6 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/require"
-
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 const archiveContent = "the bytes of a tar archive"
@@ -29,21 +27,23 @@ func checkDecompression(t *testing.T, compressed []byte) error {
 	return nil
 }
 
-func TestKnownBugZstdArchiveWithASkippableFrameIsRejected(t *testing.T) {
+func TestZstdArchiveMayStartWithASkippableFrame(t *testing.T) {
 	const skippableFrame = "\x50\x2a\x4d\x18\x04\x00\x00\x00size" // RFC 8878, section 3.1.2.
 	encoder, err := zstd.NewWriter(nil)
 	require.NoError(t, err)
 	defer encoder.Close()
 	frame := encoder.EncodeAll([]byte(archiveContent), nil)
 	require.NoError(t, checkDecompression(t, frame))
-	testenv.ExpectBug(t, "N855", checkDecompression(t, append([]byte(skippableFrame), frame...)))
+	require.NoError(t, checkDecompression(t, append([]byte(skippableFrame), frame...)))
 }
 
-func TestKnownBugGzipArchiveWithZeroPaddingIsRejected(t *testing.T) {
+func TestGzipArchiveMayEndInZeros(t *testing.T) {
 	var member bytes.Buffer
 	writer := gzip.NewWriter(&member)
 	_, err := io.WriteString(writer, archiveContent)
 	require.NoError(t, errors.Join(err, writer.Close()))
 	require.NoError(t, checkDecompression(t, member.Bytes()))
-	testenv.ExpectBug(t, "N856", checkDecompression(t, append(member.Bytes(), make([]byte, 512)...)))
+	padded := append(member.Bytes(), make([]byte, 512)...)
+	require.NoError(t, checkDecompression(t, padded))
+	require.ErrorContains(t, checkDecompression(t, append(padded, 'x')), "other data follows")
 }
