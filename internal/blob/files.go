@@ -12,7 +12,7 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-const directoryMode = 0o755
+const directoryMode = 0o700
 
 func readFull(file vfs.File, buffer []byte, offset int64) error {
 	if count, err := file.ReadAt(buffer, offset); count < len(buffer) {

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"os"
 	"runtime"
 	"time"
 
@@ -18,8 +19,15 @@ func (n *Node) openStore() (err error) {
 	if !n.config.hasRole(clusterpb.Role_ROLE_STORAGE) {
 		return nil
 	}
+	// Version 4 created it for all users, and a data directory that the node has not created may admit them.
+	directory := n.getDataPath(blobDirectoryName)
+	if info, err := os.Stat(directory); err == nil && info.Mode()&0o007 != 0 {
+		if err := os.Chmod(directory, info.Mode()&^0o007); err != nil {
+			n.logger.Warn("other users of this machine may read the stored objects", "error", err)
+		}
+	}
 	n.Store, err = blob.OpenStore(blob.Config{
-		FS: n.newTimedFS("blob", &n.blobSyncs), Directory: n.getDataPath(blobDirectoryName), CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
+		FS: n.newTimedFS("blob", &n.blobSyncs), Directory: directory, CapacityBytes: n.config.StorageCapacityBytes, Logger: n.logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the blob store: %w", err)

@@ -94,7 +94,7 @@ func New(config Config) (*Agent, error) {
 	if config.Directory == "" {
 		return nil, errors.New("agent directory is not set")
 	}
-	if err := errors.Join(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o755)); err != nil {
+	if err := errors.Join(os.RemoveAll(config.Directory), os.MkdirAll(config.Directory, 0o700)); err != nil {
 		return nil, fmt.Errorf("reset agent directory: %w", err)
 	}
 	member := config.Objects.Member
