@@ -415,6 +415,7 @@ paths:
       summary: Read the recent stderr of a job's running tasks
       parameters:
         - {name: input, in: query, schema: {type: string}, description: Select the task of this input.}
+        - {name: include_silent, in: query, schema: {type: boolean}, description: Also list the tasks that have not written to stderr.}
       responses:
         "200":
           description: The tasks that have written to stderr. A node that does not answer is left out.

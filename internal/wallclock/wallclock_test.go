@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestOnlyAWrongLocalClockIsCorrected(t *testing.T) {
@@ -51,5 +53,15 @@ func TestOnlyTheFirstWaitForBoundsTimesOut(t *testing.T) {
 			require.NoError(t, WaitForBounds(t.Context()))
 			require.Equal(t, time.Second, time.Since(start))
 		}
+	})
+}
+
+// The node starts an hour behind while two replicas are silent, so its first bounds span its own reading and two right ones.
+func TestKnownBugWrongClockAtAStartDuringASiteLossCounts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current.Store(nil)
+		now := time.Now()
+		SetBounds(now, now, now.Add(time.Hour))
+		testenv.ExpectBugIf(t, "N1056", time.Until(Now()) < time.Minute, "the node follows its own clock, and not the other two")
 	})
 }

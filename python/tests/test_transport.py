@@ -121,3 +121,42 @@ def test_settings_come_from_the_profile_or_are_missing(monkeypatch, tmp_path, en
     monkeypatch.setenv("AWS_CONFIG_FILE", str(tmp_path / "config"))
     monkeypatch.setenv("AWS_PROFILE", "lab")
     assert list(mobula.Client().list_jobs(name="no such name")) == []
+
+
+@contextmanager
+def run_paused_gateway():
+    """Yield the URL of a socket whose connections the kernel completes, and nobody reads."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.parametrize("name_size", [0, 32 << 20], ids=["waiting for the reply", "sending the request"])
+def test_submission_leaves_a_paused_gateway(monkeypatch, name_size):
+    monkeypatch.setattr(mobula.transport, "PROGRESS_TIMEOUT", 3600)
+    with run_paused_gateway() as paused, pytest.raises(mobula.MobulaError) as raised:
+        client = mobula.Client([paused, os.environ["AWS_ENDPOINT_URL"]], retry_timeout=0)
+        client.submit_job(mobula.Map("true"), inputs="s3://no-such-bucket/a", name="x" * name_size)
+    assert paused not in str(raised.value)
+
+
+def test_stream_ends_if_the_only_gateway_is_paused(monkeypatch):
+    monkeypatch.setattr(mobula.transport, "PROGRESS_TIMEOUT", 2)
+    with run_paused_gateway() as paused, pytest.raises(mobula.UnreachableError, match="health check"):
+        mobula.Client(paused, retry_timeout=0).get_job("job").read_output()
+
+
+def test_gateway_that_answers_health_checks_keeps_its_request():
+    targets, checks = [], threading.Semaphore(0)
+
+    def hold_until_checked_twice(request, reply):
+        if b"/_mobula/health" in request:
+            checks.release()
+        else:
+            targets.append(request.split()[1])
+            checks.acquire()
+            checks.acquire()
+        return reply
+
+    with run_proxy(hold_until_checked_twice) as proxy:
+        assert list(mobula.Client(proxy).list_jobs(name="no such name")) == []
+    assert len(targets) == 1

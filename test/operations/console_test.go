@@ -31,6 +31,7 @@ func openBrowser(t *testing.T, url string) *browser {
 	require.NoError(t, err)
 	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.DisableGPU,
 		chromedp.Flag("explicitly-allowed-ports", "10080"), // The only blocked port that a local gateway can get.
+		chromedp.Flag("ignore-certificate-errors", true),   // A test cluster has its own CA.
 		chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-back-forward-cache", false),
 		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"), chromedp.Flag("no-sandbox", os.Geteuid() == 0))
 	ctx, cancel := context.WithTimeout(context.Background(), 2*harness.RecoveryTimeout)

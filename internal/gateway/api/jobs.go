@@ -96,7 +96,11 @@ func (h *handler) getJobStatus(c *call) (*api.JobStatus, error) {
 }
 
 func (h *handler) getJobLogs(c *call) (*api.JobLogs, error) {
-	return h.jobs.GetLogs(c.Context(), c.user, c.PathValue("id"), c.URL.Query().Get("input"))
+	includesSilent, err := c.parseBoolean("include_silent")
+	if err != nil {
+		return nil, err
+	}
+	return h.jobs.GetLogs(c.Context(), c.user, c.PathValue("id"), c.URL.Query().Get("input"), includesSilent)
 }
 
 func (h *handler) listJobs(c *call) (*api.JobList, error) {

@@ -53,7 +53,7 @@ func (a *Agent) handleReadLogs(_ context.Context, _ rpc.NodeID, request *jobpb.L
 			continue
 		}
 		data, size := box.ReadLog()
-		if data = data[max(0, len(data)-int(request.MaxSize)/len(j.commands.sandboxes)):]; len(data) == 0 {
+		if data = data[max(0, len(data)-int(request.MaxSize)/len(j.commands.sandboxes)):]; len(data) == 0 && !request.IncludesSilent {
 			continue
 		}
 		for e.logID == 0 {

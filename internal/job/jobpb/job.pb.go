@@ -3933,10 +3933,12 @@ type LogsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	JobId string                 `protobuf:"bytes,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	// Unless empty, it selects the task of stage 0 with this match key.
-	RowKey        []byte `protobuf:"bytes,2,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
-	MaxSize       int64  `protobuf:"varint,3,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RowKey  []byte `protobuf:"bytes,2,opt,name=row_key,json=rowKey,proto3" json:"row_key,omitempty"`
+	MaxSize int64  `protobuf:"varint,3,opt,name=max_size,json=maxSize,proto3" json:"max_size,omitempty"`
+	// It adds the tasks that have written nothing. Version 4 ignores it.
+	IncludesSilent bool `protobuf:"varint,4,opt,name=includes_silent,json=includesSilent,proto3" json:"includes_silent,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LogsRequest) Reset() {
@@ -3988,6 +3990,13 @@ func (x *LogsRequest) GetMaxSize() int64 {
 		return x.MaxSize
 	}
 	return 0
+}
+
+func (x *LogsRequest) GetIncludesSilent() bool {
+	if x != nil {
+		return x.IncludesSilent
+	}
+	return false
 }
 
 type LogsResponse struct {
@@ -4732,11 +4741,12 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x03R\x06offset\";\n" +
 	"\rAssetResponse\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\aR\x06parent\x12\x12\n" +
-	"\x04data\x18\x02 \x01(\fR\x04data\"X\n" +
+	"\x04data\x18\x02 \x01(\fR\x04data\"\x81\x01\n" +
 	"\vLogsRequest\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\tR\x05jobId\x12\x17\n" +
 	"\arow_key\x18\x02 \x01(\fR\x06rowKey\x12\x19\n" +
-	"\bmax_size\x18\x03 \x01(\x03R\amaxSize\"7\n" +
+	"\bmax_size\x18\x03 \x01(\x03R\amaxSize\x12'\n" +
+	"\x0fincludes_silent\x18\x04 \x01(\bR\x0eincludesSilent\"7\n" +
 	"\fLogsResponse\x12'\n" +
 	"\x04logs\x18\x01 \x03(\v2\x13.mobula.job.TaskLogR\x04logs\"~\n" +
 	"\aTaskLog\x12\x14\n" +

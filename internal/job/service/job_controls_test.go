@@ -86,7 +86,7 @@ func TestMaxTasksBoundsTheRunningTasks(t *testing.T) {
 	spec.MaxTasks = 2
 	id := f.submitJob(spec)
 	f.waitUntil("two tasks have started", func() bool {
-		logs, err := f.jobs.GetLogs(t.Context(), f.user, id, "")
+		logs, err := f.jobs.GetLogs(t.Context(), f.user, id, "", false)
 		return err == nil && len(slices.DeleteFunc(logs.Logs, func(log api.TaskLog) bool { return len(log.Data) == 0 })) >= 2
 	})
 	f.openGate()

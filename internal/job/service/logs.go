@@ -1,7 +1,6 @@
 package service
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -25,7 +24,8 @@ const (
 )
 
 // GetLogs returns the recent stderr of the job's running tasks, or of those of inputURL if that is set.
-func (s *Service) GetLogs(ctx context.Context, user *clusterpb.User, id, inputURL string) (*api.JobLogs, error) {
+// With includesSilent it also lists those that have written none.
+func (s *Service) GetLogs(ctx context.Context, user *clusterpb.User, id, inputURL string, includesSilent bool) (*api.JobLogs, error) {
 	record, err := s.getVisibleRecord(ctx, user, id)
 	logs := &api.JobLogs{Logs: []api.TaskLog{}, HasEnded: err == nil && job.HasEnded(record)}
 	if err != nil || logs.HasEnded {
@@ -33,7 +33,7 @@ func (s *Service) GetLogs(ctx context.Context, user *clusterpb.User, id, inputUR
 	}
 	member := s.objects.Member
 	nodes := member.GetMap().ListNodes(clusterpb.Role_ROLE_STORAGE)
-	request := &jobpb.LogsRequest{JobId: id, MaxSize: int64(maxLogsSize / max(len(nodes), 16))}
+	request := &jobpb.LogsRequest{JobId: id, MaxSize: int64(maxLogsSize / max(len(nodes), 16)), IncludesSilent: includesSilent}
 	if strings.HasPrefix(inputURL, jobplan.TaskNamePrefix) {
 		request.RowKey, request.MaxSize = []byte(inputURL), maxLogsSize/16
 	} else if inputURL != "" {
@@ -56,7 +56,7 @@ func (s *Service) GetLogs(ctx context.Context, user *clusterpb.User, id, inputUR
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, log := range response.GetLogs() {
-				formatted := api.TaskLog{Node: node.Name, Attempt: log.Attempt, Offset: log.Offset, Data: bytes.Clone(log.Data)}
+				formatted := api.TaskLog{Node: node.Name, Attempt: log.Attempt, Offset: log.Offset, Data: append([]byte{}, log.Data...)}
 				formatted.Task, formatted.Input, formatted.Phase, formatted.Reducer = describeTask(record.Plan, log.Stage, log.RowKey)
 				logs.Logs = append(logs.Logs, formatted)
 			}

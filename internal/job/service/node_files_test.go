@@ -167,7 +167,7 @@ func TestReuseNoticesARenamedParentOfAToolDirectory(t *testing.T) {
 // waitForLog waits until a running task has written text to its stderr.
 func (f *fixture) waitForLog(id, text string) {
 	f.waitUntil("a task logs "+text, func() bool {
-		logs, err := f.jobs.GetLogs(f.Context(), f.user, id, "")
+		logs, err := f.jobs.GetLogs(f.Context(), f.user, id, "", false)
 		return err == nil && slices.ContainsFunc(logs.Logs, func(log api.TaskLog) bool { return strings.Contains(string(log.Data), text) })
 	})
 }

@@ -89,7 +89,7 @@ func TestSplitUsesBothHoldersAndSurvivesEither(t *testing.T) {
 			id := f.submitJob(spec)
 			var nodes []string
 			f.waitUntil("both holders run pieces", func() bool {
-				logs, err := f.jobs.GetLogs(t.Context(), f.user, id, "")
+				logs, err := f.jobs.GetLogs(t.Context(), f.user, id, "", false)
 				require.NoError(t, err)
 				for _, log := range logs.Logs {
 					nodes = slices.Compact(slices.Sorted(slices.Values(append(nodes, log.Node))))

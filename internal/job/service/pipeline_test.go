@@ -336,11 +336,11 @@ func testLogs(f *fixture) {
 	f.putNumbers(2)
 	id := f.submitJob(f.newSpec(mapPhase("cat >&2; sleep 1000")))
 	f.waitUntil("the running task has a log", func() bool {
-		logs, err := f.jobs.GetLogs(f.Context(), f.user, id, f.getURL("in/001"))
+		logs, err := f.jobs.GetLogs(f.Context(), f.user, id, f.getURL("in/001"), false)
 		require.NoError(f, err)
 		return len(logs.Logs) == 1 && string(logs.Logs[0].Data) == "001\n" && logs.Logs[0].Input == f.getURL("in/001")
 	})
-	_, err := f.jobs.GetLogs(f.Context(), newFixture(f.T, f.cluster).user, id, "")
+	_, err := f.jobs.GetLogs(f.Context(), newFixture(f.T, f.cluster).user, id, "", false)
 	require.Equal(f, rpc.Absent, rpc.GetCode(err))
 	require.NoError(f, f.jobs.CancelJob(f.Context(), f.user, id))
 }

@@ -18,10 +18,13 @@ from botocore.awsrequest import AWSRequest
 from botocore.credentials import Credentials
 
 from .errors import ApiError, CertificateError, ChecksumError, MobulaError, UnreachableError
+from .monitored_socket import MonitoredSocket
 from .settings import Settings
 
 API_PREFIX = "/_mobula/v1/"
+HEALTH_PATH = "/_mobula/health"
 CONNECT_TIMEOUT = 3.0
+"""It also bounds the wait for the reply to a health check."""
 PROGRESS_TIMEOUT = 20.0
 """A gateway answers 503 within 10 s."""
 LONG_HOLD_TIME = 600.0
@@ -114,17 +117,47 @@ class Transport:
         with closing(self._create_connection(endpoint)) as connection:
             try:
                 connection.connect()
-                connection.sock.settimeout(PROGRESS_TIMEOUT + request.hold_time)
-                connection.request(request.method, target, request.body or None, dict(signed.headers))
-                with connection.getresponse() as response:
-                    self.has_connected = True
-                    if response.status // 100 != 2:
-                        raise _read_error(response)
-                    yield response
+                with connection.sock as connected:
+                    connection.sock = MonitoredSocket(connected, self._create_check(endpoint, request.hold_time))
+                    connection.request(request.method, target, request.body or None, dict(signed.headers))
+                    with connection.getresponse() as response:
+                        self.has_connected = True
+                        if response.status // 100 != 2:
+                            raise _read_error(response)
+                        yield response
             except ssl.SSLCertVerificationError as error:
                 raise CertificateError(f"gateway {endpoint}: {error}; set AWS_CA_BUNDLE to the cluster's CA") from error
             except (OSError, http.client.HTTPException) as error:
                 raise UnreachableError(f"gateway {endpoint}: {error!r}") from error
+
+    def _create_check(self, endpoint: str, hold_time: float) -> Callable[[float], None]:
+        """Return the check_gateway of a MonitoredSocket."""
+        responsive_at = 0.0
+
+        def check_gateway(waiting_since: float) -> None:
+            nonlocal responsive_at
+            if time.monotonic() - waiting_since >= PROGRESS_TIMEOUT + hold_time:
+                raise TimeoutError(f"no progress for {PROGRESS_TIMEOUT + hold_time:g} s")
+            # A gateway that refuses the connection may be draining, and still finish the request.
+            if not isinstance(self._check_health(endpoint), TimeoutError):
+                responsive_at = time.monotonic()
+            # Unless another gateway answers, the cause may be the client's own link.
+            elif time.monotonic() - max(waiting_since, responsive_at) >= PROGRESS_TIMEOUT or any(
+                self._check_health(other) is None for other in self._endpoints if other != endpoint
+            ):
+                raise TimeoutError("no reply to a health check")
+
+        return check_gateway
+
+    def _check_health(self, endpoint: str) -> Exception | None:
+        """Return None after any reply."""
+        with closing(self._create_connection(endpoint)) as connection:
+            try:
+                connection.request("GET", HEALTH_PATH)
+                connection.getresponse().close()
+            except (OSError, http.client.HTTPException) as error:
+                return error
+        return None
 
     def _create_connection(self, endpoint: str) -> http.client.HTTPConnection:
         url = urlsplit(endpoint)

@@ -3,12 +3,15 @@
 import { postJson, prepareDownload } from "./api.js";
 import { createElement } from "./elements.js";
 
-// retryTokens keeps a job's token until the reply, so that a click after a lost one starts no second retry.
+// A download shows nothing in the page, so a second click this soon after its start counts as the same one.
+const doubleClickMilliseconds = 500;
+// retryTokens keeps a job's token until the new job's view replaces the button, so that no click starts a second retry.
 const retryTokens = new Map();
 
 const actions = {
   async download(credentials, [bucket, key]) {
     Object.assign(createElement("a"), { href: await prepareDownload(credentials, bucket, key), download: "" }).click();
+    await new Promise((resolve) => setTimeout(resolve, doubleClickMilliseconds));
   },
   async cancel(credentials, [id]) {
     if (confirm(`Cancel job ${id}?`)) await postJson(credentials, `jobs/${id}/cancel`);
@@ -16,7 +19,7 @@ const actions = {
   async retry(credentials, [id]) {
     if (!retryTokens.has(id)) retryTokens.set(id, crypto.randomUUID());
     const retry = await (await postJson(credentials, `jobs/${id}/retry`, { token: retryTokens.get(id) })).json();
-    retryTokens.delete(id);
+    addEventListener("hashchange", () => retryTokens.delete(id), { once: true });
     location.hash = `#/jobs/${retry.id}`;
   },
 };

@@ -8,7 +8,7 @@ import {
 } from "./elements.js";
 import { createObjectLink } from "./objects.js";
 import { createPager, matchesSearch, pageSize } from "./route.js";
-import { countFailures, renderResults } from "./tasks.js";
+import { countFailures, describeFailures, renderResults, renderRunningTasks } from "./tasks.js";
 
 const maxListedJobCount = 2000;
 const stateTones = { running: "accent", succeeded: "good", failed: "bad" };
@@ -28,7 +28,7 @@ function createProgress(job) {
     createNote(`${formatCount(job.succeeded_count + job.failed_count)} of ${formatCount(job.input_count)} inputs`),
     reducerCount > 0 && [
       createBar(reducerCount, ["good", endedCount - failedCount], ["bad", failedCount]),
-      createNote(`${isReducing ? "reducing: " : ""}${formatCount(endedCount)} of ${formatCount(reducerCount)} reducers${failedCount > 0 ? `, ${formatCount(failedCount)} failed` : ""}`),
+      createNote(`${isReducing ? "reducing: " : ""}${formatCount(endedCount)} of ${formatCount(reducerCount)} reducers${failedCount > 0 ? `, ${formatCount(failedCount)} ${describeFailures(job).toLowerCase()}` : ""}`),
     ],
   ];
 }
@@ -51,7 +51,7 @@ export async function renderJobs(credentials, route) {
     ["State", (job) => [createStateBadge(job), job.waiting && createElement("div.muted.reason", job.waiting)]],
     ["Commands", (job) => job.phases.map((phase) => createElement("code.command", createElement("span.muted", `${phase.type} `), phase.command))],
     ["Progress", createProgress],
-    ["Failed", (job) => formatCount(countFailures(job)), "number"],
+    ["Failed", (job) => [formatCount(countFailures(job)), job.state === "cancelled" && createNote("or cancelled")], "number"],
     ["Duration", formatJobDuration, "number"],
   ], (job) => job.id), hasOlderJobs && createNote(`These are the newest ${formatCount(maxListedJobCount)} jobs. mobula job ls lists all.`))];
 }
@@ -65,6 +65,7 @@ function isCurrentPhase(job, phase) {
 export async function renderJob(credentials, route, id) {
   const job = await fetchJson(credentials, `jobs/${id}`);
   const omittedCount = job.omitted_input_count ?? 0;
+  const taskCards = job.state === "queued" ? [] : await Promise.all([renderRunningTasks, renderResults].map((render) => render(credentials, route, job)));
   return [
     createElement("div.title", createElement("h1", `Job ${job.id}`), createStateBadge(job),
       job.retry_of && createElement("div.muted", "a retry of ", createJobLink(job.retry_of)),
@@ -74,7 +75,7 @@ export async function renderJob(credentials, route, id) {
     createBanner("bad", job.error),
     createElement("div.columns",
       createFigure("Succeeded", formatCount(job.succeeded_count), createProgress(job)),
-      createFigure("Failed", formatCount(countFailures(job)), job.failed_reducer_count > 0 && createNote(`${formatCount(job.failed_reducer_count)} in a reduce phase`)),
+      createFigure(describeFailures(job), formatCount(countFailures(job)), job.failed_reducer_count > 0 && createNote(`${formatCount(job.failed_reducer_count)} in a reduce phase`)),
       createFigure("Running", job.waiting && job.running_count === 0 ? "unknown" : formatCount(job.running_count), createNote(`${formatCount(job.retry_count)} attempts retried`)),
       createFigure("Duration", formatJobDuration(job), createNote(`${job.owner}, ${formatTime(job.submitted_at)}`))),
     job.inputs && createCard("Inputs", omittedCount > 0 && createNote(`and ${formatCount(omittedCount)} more`),
@@ -83,6 +84,6 @@ export async function renderJob(credentials, route, id) {
       ["Type", (phase) => [phase.type, isCurrentPhase(job, phase) && [" ", createBadge("accent", "current")]], "narrow"],
       ["Command", (phase) => createElement("code", phase.command)],
     ])),
-    job.state !== "queued" && await renderResults(credentials, route, job),
+    ...taskCards,
   ];
 }

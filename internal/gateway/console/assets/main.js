@@ -131,9 +131,10 @@ view.addEventListener("input", ({ target }) => {
   refreshTimer = setTimeout(refreshView, debounceMilliseconds);
 });
 
-view.addEventListener("click", async ({ target }) => {
+view.addEventListener("click", async ({ target, detail: clickCount }) => {
   const button = target.closest("button[data-action]"), actingSession = session;
-  if (!button) return;
+  // The first click of a double click may have put another button under the pointer.
+  if (!button || clickCount > 1) return;
   showError(null, "action-error");
   const error = await runAction(session, button).catch((failure) => failure);
   if (session !== actingSession) return;

@@ -4,7 +4,7 @@ import { createElement, createLink, createNote, formatCount } from "./elements.j
 
 export const pageSize = 100;
 const maxPage = 10_000_000;
-const textParameters = ["bucket", "prefix", "search", "cursor", "all"];
+const textParameters = ["bucket", "prefix", "search", "cursor", "all", "running"];
 
 export function parseRoute() {
   const [path, ...query] = location.hash.slice(1).split("?");
