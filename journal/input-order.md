@@ -39,7 +39,7 @@ doublestar has no rule for dots. Matching element by element would have been a s
 So a match is hidden if and only if the key has more of them than the pattern. The count is taken before the translation, which puts a slash inside negated classes. 5,000 random patterns agree with bash.
 `lane*/` is a glob of prefixes, so only the directory is tested, as with `lane{1,2}/`.
 
-The scheduler's scan counts the hidden keys, because a count at the submission would list every input twice. They are not pinned, so one that is overwritten before the scan is not counted.
+The scheduler's scan counts the hidden keys, because a count at the submission would list every input twice. They [are pinned](bugs/n357-hidden-count-missed-keys.md) too.
 
 Whether a key that ends in a slash is selected depends on its size, which Apply does not know. Such keys are all pinned, and the scan leaves out the empty ones.
 

@@ -274,7 +274,6 @@ func (c *Client) checkSnapshot(snapshot *Snapshot) error {
 type SnapshotPage struct {
 	Objects []*metadatapb.PinnedObject
 	// HiddenCount counts the objects that are left out only because a wildcard does not match a leading dot.
-	// They are not pinned, so a later scan may count fewer.
 	HiddenCount int64
 	// NextCursor is empty after the last page.
 	NextCursor []byte

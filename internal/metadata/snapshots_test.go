@@ -299,3 +299,23 @@ func TestSnapshotOfKeysInBlocksRetainsExactlyThose(t *testing.T) {
 	require.NoError(t, f.west.ReleaseSnapshot(f.ctx, snapshot.ID))
 	f.waitForGarbageCount(len(others) + 3)
 }
+
+func TestHiddenCountIncludesKeysThatChangeAfterThePin(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, 1, 0)
+	f.putObjects([]string{"in/.overwritten", "in/.unchanged", "in/visible", "in/z/unselected"}, 1)
+	snapshot, err := f.east.PinSnapshot(f.ctx, SnapshotRequest{
+		ID: "snapshot", Selectors: []*metadatapb.Selector{{Bucket: testBucket, Prefix: "in/", Glob: "in/*", Rules: &metadatapb.MatchRules{}}},
+	})
+	require.NoError(t, err)
+	f.putObjects([]string{"in/.overwritten", "in/.new"}, 2)
+	f.putObject("in/z/unselected", 2)
+	// The cleanup that releases the unselected version has also examined the hidden one.
+	f.waitForGarbageCount(1)
+	var hiddenCount int64
+	require.NoError(t, f.west.ScanSnapshot(f.ctx, snapshot, 0, nil, func(page SnapshotPage) error {
+		hiddenCount += page.HiddenCount
+		return nil
+	}))
+	require.EqualValues(t, 2, hiddenCount)
+}

@@ -116,11 +116,12 @@ func findKeyRange(pin *metadatapb.Pin, bucketID uint64) *metadatapb.KeyRange {
 	return nil
 }
 
-// isPinned reports whether pin selects or names key, or key is the sidecar of a selected one.
+// isPinned reports whether pin selects or names key, counts it as hidden, or key is the sidecar of a selected one.
 // Its cost depends on the globs, so Apply uses mayPinKey.
 func (r *rowReader) isPinned(pin *metadatapb.Pin, bucketID uint64, key string) bool {
 	selectors := selectorSet{selectors: pin.Selectors}
-	return selectors.isSelected(pin.SidecarRules, bucketID, key) || r.isNamed(pin, findKeyRange(pin, bucketID), key)
+	return selectors.isSelected(pin.SidecarRules, bucketID, key) || r.isNamed(pin, findKeyRange(pin, bucketID), key) ||
+		strings.Contains("/"+key, "/.") && selectors.matchKey(bucketID, key).isHidden
 }
 
 // isNamed reports whether pin names key in the bucket of keyRange, which may be nil.
