@@ -9,6 +9,7 @@ With the fix, none of 15 did. A single submission during an existing cut did not
 
 **Fix.** The rejected record lists the released snapshots among its rejected attempts, and a submission with another snapshot replaces it. A request whose own snapshot is listed gets 503.
 
-**Limit.** A `job retry` that has written its record and not started still expires after 10 minutes, because its rejection closes the job's ID in the shards. The error asks for a new token.
+**Second fix.** A `job retry`, or a submission with `--after`, that had written its record and not started still expired, because the cleanup closed the job's ID in the shards.
+Once format 5 is active, such a record becomes a replaceable one too, and the ID stays open. Its cleanup may then run beside the next submission, so it deletes only the specification, whose key is now random.
 
-**Test.** `TestReleaseOfAnAbandonedSnapshotLeavesTheTokenUsable`; `TestKnownBugInterruptedRetryLosesItsToken`.
+**Tests.** `TestReleaseOfAnAbandonedSnapshotLeavesTheTokenUsable`, `TestInterruptedRetryKeepsItsToken` and `TestInterruptedQueuedSubmissionKeepsItsToken`.

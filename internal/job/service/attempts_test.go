@@ -9,9 +9,9 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/invocation"
+	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/job/service"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestRejectionVoidsEarlierAttemptsOfASubmission(t *testing.T) {
@@ -61,7 +61,7 @@ func TestReleaseOfAnAbandonedSnapshotLeavesTheTokenUsable(t *testing.T) {
 	f.waitForEnd(id, api.JobSucceeded)
 }
 
-func TestKnownBugInterruptedRetryLosesItsToken(t *testing.T) {
+func TestInterruptedRetryKeepsItsToken(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
 	f.putNumbers(1)
@@ -73,7 +73,33 @@ func TestKnownBugInterruptedRetryLosesItsToken(t *testing.T) {
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
 		assert.NoError(c, service.CleanUp(t.Context(), f.objects.Metadata, record, time.Now().Add(time.Hour)))
 	}, time.Minute, 10*time.Millisecond)
-	_, violation := f.jobs.RetryJob(t.Context(), f.user, id, request)
-	testenv.ExpectBug(t, "N309", violation)
-	require.ErrorContains(t, violation, "use a new token")
+	require.Equal(t, jobpb.State_STATE_REJECTED, f.getRecord(record.Plan.Id).State)
+	for range 2 {
+		retryID, err := f.jobs.RetryJob(t.Context(), f.user, id, request)
+		require.NoError(t, err)
+		require.Equal(t, record.Plan.Id, retryID)
+		_, results := f.waitForEnd(retryID, api.JobFailed)
+		require.Len(t, results, 1)
+	}
+}
+
+func TestInterruptedQueuedSubmissionKeepsItsToken(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	numbers := f.putNumbers(2)
+	request := &api.SubmitRequest{Token: "token", Spec: f.newSuccessor("out/", f.submitJob(f.newSpec(mapPhase("cat"))))}
+	record, err := f.jobs.RecordQueuedJob(t.Context(), f.user, request)
+	require.NoError(t, err)
+	id := record.Plan.Id
+	require.True(t, f.hasIntermediates(id))
+	f.waitUntil("the submission is cleaned up", func() bool {
+		_ = service.CleanUp(t.Context(), f.objects.Metadata, f.getRecord(id), time.Now().Add(time.Hour))
+		return f.getRecord(id).CleanedUp
+	})
+	require.False(t, f.hasIntermediates(id))
+	repeatedID, err := f.jobs.SubmitJob(t.Context(), f.user, request)
+	require.NoError(t, err)
+	require.Equal(t, id, repeatedID)
+	f.waitForEnd(id, api.JobSucceeded)
+	require.Equal(t, numbers, f.readOutputs(id))
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -49,10 +50,19 @@ func CleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 
 func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record, now time.Time) error {
 	if record.State == jobpb.State_STATE_SUBMITTING && now.Sub(time.UnixMilli(record.SubmittedUnixMs)) > AbandonTimeout {
-		record.State = jobpb.State_STATE_REJECTED
+		if record.State = jobpb.State_STATE_REJECTED; format.GetActive() >= format.Version5 {
+			// The job's ID stays open in the shards, so a later request with the same token may replace this record.
+			record = &jobpb.Record{
+				Revision: record.Revision, State: record.State, RejectedAttempts: map[uint64]uint32{placeholderInvocationID: 0},
+				Plan: &jobpb.Plan{Id: record.Plan.Id, IntermediateBucket: record.Plan.IntermediateBucket}, SpecKey: record.SpecKey,
+			}
+		}
 		if err := job.PutRecord(ctx, records, record); err != nil {
 			return err
 		}
+	}
+	if len(record.RejectedAttempts) > 0 {
+		return deleteAbandonedSpec(ctx, records, record)
 	}
 	if !job.HasEnded(record) && record.State != jobpb.State_STATE_REJECTED {
 		return nil
@@ -83,6 +93,20 @@ func cleanUp(ctx context.Context, records *metadata.Client, record *jobpb.Record
 		return job.PutRecord(ctx, records, record)
 	}
 	return nil
+}
+
+// deleteAbandonedSpec cleans up a record that a submission may replace at any time. So it deletes nothing else under the job's ID.
+func deleteAbandonedSpec(ctx context.Context, records *metadata.Client, record *jobpb.Record) error {
+	if record.CleanedUp {
+		return nil
+	}
+	if record.SpecKey != "" {
+		if err := records.DeletePrefix(ctx, record.Plan.IntermediateBucket.Id, record.SpecKey); err != nil {
+			return err
+		}
+	}
+	record.SpecKey, record.CleanedUp = "", true
+	return job.PutRecord(ctx, records, record)
 }
 
 // deleteJob deletes the rows and reduces the record to a tombstone. The shards never reopen

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -61,7 +62,7 @@ func (s *Service) queueJob(
 	}
 	// The record exists before the object, so that the cleanup of an abandoned submission finds that.
 	record := newRecord(plan, digest, user.Name, getAccessKeyID(ctx))
-	record.SpecKey = jobplan.GetIntermediateRoot(plan) + "spec"
+	record.SpecKey = jobplan.GetIntermediateRoot(plan) + rand.Text() + ".spec" // An abandoned submission's has another key.
 	if record, err = s.createRecord(ctx, record); err != nil {
 		return "", err
 	}
@@ -75,7 +76,11 @@ func (s *Service) queueJob(
 	if err := s.writeSpec(ctx, record, &spec); err != nil {
 		return s.rejectUnlessStarted(ctx, id, digest, err)
 	}
+	specKey := record.SpecKey
 	record, err = job.UpdateRecord(ctx, s.objects.Metadata, record, func(record *jobpb.Record) error {
+		if len(record.RejectedAttempts) > 0 || record.State == jobpb.State_STATE_SUBMITTING && record.SpecKey != specKey {
+			return rpc.Errorf(rpc.NotReady, "the interrupted submission of job %s has just expired; repeat it", id)
+		}
 		if record.State == jobpb.State_STATE_SUBMITTING {
 			record.State = jobpb.State_STATE_QUEUED
 		}

@@ -35,3 +35,18 @@ func (s *Service) RecordRetry(ctx context.Context, user *clusterpb.User, previou
 	record.RetryOfId, record.PinOwnerId = previous.Plan.Id, previous.Plan.Id
 	return s.createRecord(ctx, record)
 }
+
+// RecordQueuedJob is a submission with predecessors that is interrupted after it has written its specification.
+func (s *Service) RecordQueuedJob(ctx context.Context, user *clusterpb.User, request *api.SubmitRequest) (*jobpb.Record, error) {
+	id, _ := computeJobID(user, request.Token)
+	plan, err := s.planQueuedJob(ctx, user, id, &request.Spec)
+	if err != nil {
+		return nil, err
+	}
+	record := newRecord(plan, nil, user.Name, "")
+	record.SpecKey = id + "/spec"
+	if record, err = s.createRecord(ctx, record); err != nil {
+		return nil, err
+	}
+	return record, s.writeSpec(ctx, record, &request.Spec)
+}
