@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -27,7 +28,11 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
-const maxConcurrentWriterCount = 64
+const (
+	maxConcurrentWriterCount = 64
+	// maxComparedInputCount bounds the inputs that a submission compares with the arguments of one earlier job.
+	maxComparedInputCount = 1 << 18
+)
 
 // jobDirectoryPattern matches each prefix of a key below an output prefix, which starts with a job's ID and a slash.
 var jobDirectoryPattern = regexp.MustCompile(`^([0-9a-z]{0,20}$|[0-9a-z]{20}/)`)
@@ -174,7 +179,10 @@ func (s *Service) repeatsWriter(
 	}
 	outputs[0].Object.Key = key
 	description, _ := outputs[0].Object.DescribeInput()
-	source, _ := parseLocation(jobplan.FormatInput(description, false))
+	source, err := parseLocation(jobplan.FormatInput(description, false))
+	if err != nil { // A reducer has written it.
+		return s.hasInputOfWriter(ctx, resolved, writer)
+	}
 	if !resolved.selectsInput(source) {
 		return false, nil
 	}
@@ -182,6 +190,65 @@ func (s *Service) repeatsWriter(
 	named.MayBeUnpinned = true
 	sources, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, named)
 	return err == nil && sources[0].Object != nil, err
+}
+
+// hasInputOfWriter reports whether the job's snapshot has an input that one of writer's arguments has selected too.
+func (s *Service) hasInputOfWriter(ctx context.Context, resolved *resolvedSpec, writer *jobpb.Record) (bool, error) {
+	var earlier []input
+	for _, argument := range writer.Plan.ShownInputs {
+		location, err := parseLocation(argument)
+		if err != nil {
+			continue // It describes a sheet.
+		}
+		selections, _ := glob.Resolve(location.Key, nil) // An invalid pattern has named a stored key.
+		for _, selection := range append(selections, glob.Selection{Prefix: location.Key}) {
+			if prefix := (jobplan.Location{Bucket: location.Bucket, Key: selection.Prefix}); resolved.maySelectUnder(prefix) {
+				earlier = append(earlier, input{Location: prefix, selection: &selection})
+			}
+		}
+	}
+	if len(earlier) == 0 {
+		return false, nil
+	}
+	errFound, plan := errors.New("found an input of the writer"), resolved.plan
+	errLimit := errors.New("compared the limit of inputs")
+	var comparedCount atomic.Int64
+	findInput := func(page metadata.SnapshotPage) error {
+		for _, pinned := range page.Objects {
+			selectsKey := func(selector input) bool {
+				return selector.selection.Matches(pinned.Key) && selector.Bucket == jobplan.GetBucket(plan, pinned.BucketId).GetName()
+			}
+			// A later object, such as the writer's output or the next batch of a running total, was not among its inputs.
+			if pinned.Object != nil && pinned.Object.ModifiedUnixMs <= writer.SubmittedUnixMs && slices.ContainsFunc(earlier, selectsKey) {
+				return errFound
+			}
+		}
+		if comparedCount.Add(int64(len(page.Objects))) > maxComparedInputCount {
+			return errLimit
+		}
+		return nil
+	}
+	snapshot := &metadata.Snapshot{ID: plan.SnapshotId, Indexes: plan.SnapshotIndexes}
+	group, ctx := errgroup.WithContext(ctx)
+	for shard := range uint32(len(snapshot.Indexes)) {
+		group.Go(func() error { return s.objects.Metadata.ScanSnapshot(ctx, snapshot, shard, nil, findInput) })
+	}
+	err := group.Wait()
+	if isFound := errors.Is(err, errFound); isFound || errors.Is(err, errLimit) {
+		return isFound, nil
+	}
+	return false, err
+}
+
+// maySelectUnder reports whether an INPUT argument can select a key that starts with prefix.
+func (r *resolvedSpec) maySelectUnder(prefix jobplan.Location) bool {
+	overlapsPrefix := func(selector input) bool {
+		return selector.Bucket == prefix.Bucket && (strings.HasPrefix(selector.Key, prefix.Key) || strings.HasPrefix(prefix.Key, selector.Key))
+	}
+	hasPrefix := func(named *metadatapb.NamedKey) bool {
+		return !named.LookupOnly && strings.HasPrefix(named.Key, prefix.Key)
+	}
+	return slices.ContainsFunc(r.selectors, overlapsPrefix) || slices.ContainsFunc(r.snapshot.Keys, hasPrefix)
 }
 
 // selectsInput reports whether an INPUT argument covers location. The snapshot also pins assets and sidecars.

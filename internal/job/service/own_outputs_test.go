@@ -2,10 +2,12 @@ package service_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestJobWithOtherArgumentsDoesNotReadItsOwnOutputs(t *testing.T) {
@@ -19,6 +21,8 @@ func TestJobWithOtherArgumentsDoesNotReadItsOwnOutputs(t *testing.T) {
 		{mapPhase(`cat >"$MOBULA_OUTPUT_DIR/copy"`), []string{"in/000"}, []string{"in/*"}},
 		{reducePhase("cat", 1), []string{"in/**"}, []string{"in/**", "more/"}},
 		{reducePhase("cat", 1), []string{"in/0*"}, []string{"in/"}},
+		{reducePhase("cat", 1), []string{"in/0*"}, []string{"in/**/*"}},
+		{reducePhase("cat", 1), []string{"in/000"}, []string{"in/?0?", "in/o*/"}},
 	} {
 		f := newFixture(t, running)
 		f.putObjects(map[string]string{"in/000": "\n", "more/a": "\n"})
@@ -40,4 +44,36 @@ func TestJobWithOtherArgumentsDoesNotReadItsOwnOutputs(t *testing.T) {
 		_, err = f.jobs.DryRunJob(t.Context(), f.user, &spec)
 		require.NoError(t, err, "an asset is no input")
 	}
+}
+
+// runTotal reduces the inputs to in/out/, and returns the specification.
+func (f *fixture) runTotal(inputs ...string) *api.JobSpec {
+	spec := api.JobSpec{Phases: []api.Phase{reducePhase("cat", 1)}, Output: f.getURL("in/out/")}
+	for _, key := range inputs {
+		spec.Inputs = append(spec.Inputs, f.getURL(key))
+	}
+	status, _ := f.runToEnd(spec, api.JobSucceeded)
+	f.waitUntil("the clock has passed the submission", func() bool { return time.Now().UnixMilli() > f.getRecord(status.ID).SubmittedUnixMs })
+	return &spec
+}
+
+func TestRunningTotalReadsALaterBatchThatEarlierGlobsMatch(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/1.txt": "\n"})
+	spec := f.runTotal("in/*.txt")
+	f.putObjects(map[string]string{"in/2.txt": "\n"})
+	spec.Inputs = []string{f.getURL("in/out/"), f.getURL("in/2*")}
+	f.runToEnd(*spec, api.JobSucceeded)
+}
+
+func TestKnownBugReduceWithOtherGlobsOverReplacedInputsReadsItsOutput(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/1.txt": "\n"})
+	spec := f.runTotal("in/*.txt")
+	f.putObjects(map[string]string{"in/1.txt": "\n"})
+	spec.Inputs = []string{f.getURL("in/**/*")}
+	_, err := f.jobs.DryRunJob(t.Context(), f.user, spec)
+	testenv.ExpectBugIf(t, "N356", err == nil, "the job's own output is among its inputs")
 }
