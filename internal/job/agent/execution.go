@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,6 +17,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job"
+	"github.com/mobula-store/mobula/internal/job/indexcheck"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
@@ -230,6 +232,11 @@ func (e *execution) runStage(output io.Writer) (*jobpb.Failure, error) {
 		extent := shuffle.NewPinnedExtent(e.plan, task.Input)
 		extent.Length = min(extent.Length, 1)
 		return nil, shuffle.CopyExtent(e.ctx, e.agent.config.Objects, extent, io.Discard)
+	}
+	if len(task.Sidecars) > 0 {
+		if err := indexcheck.CheckObjects(e.ctx, e.agent.config.Objects, e.plan, append(slices.Clip(task.Sidecars), task.Input)); err != nil {
+			return nil, err
+		}
 	}
 	if jobplan.IsSheetRow(task) {
 		return e.runSheetRow(output)

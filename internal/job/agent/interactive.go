@@ -16,6 +16,7 @@ import (
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/job/service"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -167,6 +168,8 @@ func (a *Agent) runShell(t *attempt) *jobpb.Outcome {
 	switch {
 	case s.isIdle.Load():
 		s.failure = jobplan.NewFailure(api.Timeout, "the shell had no input or output for %v", shellIdleTimeout)
+	case errors.Is(err, shuffle.ErrUnavailable):
+		s.failure, s.startErr = jobplan.NewFailure(api.InputUnavailable, "%v", err), rpc.Errorf(rpc.Invalid, "%v", err)
 	case errors.Is(err, errUnreadable):
 		s.failure, s.startErr = jobplan.NewFailure(api.InputUnavailable, "node %s: %v", a.self.Name, err), err
 	case err != nil:

@@ -1,7 +1,7 @@
 package plan
 
 // An index holds offsets into one version of its data. With another version, programs return too few records, or none.
-// Times prove nothing, since clients upload an index before its data. So only a job's own records count.
+// Times prove nothing, since clients upload an index before its data. So only a job's own records count here, and package indexcheck compares the bytes.
 
 import (
 	"fmt"

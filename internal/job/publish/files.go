@@ -19,6 +19,7 @@ import (
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
+	"github.com/mobula-store/mobula/internal/job/indexcheck"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
@@ -310,6 +311,9 @@ func ListReduceFiles(ctx context.Context, objects *object.Service, plan *jobpb.P
 		return nil, err
 	}
 	inputs, err := jobplan.GetPinnedObjects(ctx, objects.Metadata, plan, keys...)
+	if err == nil {
+		err = indexcheck.CheckObjects(ctx, objects, plan, inputs)
+	}
 	if err := jobplan.CheckSiblings(plan, inputs); err != nil {
 		return nil, fmt.Errorf("%w: %w", shuffle.ErrUnavailable, err)
 	}

@@ -3,15 +3,18 @@ package service
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/format"
+	"github.com/mobula-store/mobula/internal/job/indexcheck"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/sandbox"
+	"github.com/mobula-store/mobula/internal/job/shuffle"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -187,6 +190,26 @@ func (s *Service) listAssetKeys(ctx context.Context, plan *jobpb.Plan, a asset) 
 	return keys, nil
 }
 
+// checkAssetIndexes checks as many of the indexes among pinned as a submission has time for.
+func (s *Service) checkAssetIndexes(ctx context.Context, plan *jobpb.Plan, pinned []*metadatapb.PinnedObject) error {
+	const minIndexCharge = 1 << 20
+	remainingSize := int64(64 << 20)
+	isBeyondLimit := func(file *metadatapb.PinnedObject) bool {
+		if jobplan.ListIndexedKeys(file.Key) == nil {
+			return false
+		}
+		remainingSize -= max(minIndexCharge, file.Object.GetBlob().GetSize())
+		return remainingSize < 0
+	}
+	switch err := indexcheck.CheckObjects(ctx, s.objects, plan, slices.DeleteFunc(slices.Clone(pinned), isBeyondLimit)); {
+	case errors.Is(err, shuffle.ErrUnavailable):
+		return rpc.Errorf(rpc.Invalid, "%v", err)
+	case err != nil:
+		return rpc.Errorf(rpc.NotReady, "cannot compare the indexes among the assets with their data: %v", err)
+	}
+	return nil
+}
+
 // summarizeAssets sets the plan's asset files and summaries from its snapshot.
 func (s *Service) summarizeAssets(ctx context.Context, plan *jobpb.Plan, assets []asset) error {
 	if err := s.addAssetFiles(ctx, plan, assets); err != nil {
@@ -198,6 +221,9 @@ func (s *Service) summarizeAssets(ctx context.Context, plan *jobpb.Plan, assets 
 	}
 	if err := jobplan.CheckSiblings(plan, pinned); err != nil {
 		return rpc.Errorf(rpc.Invalid, "%w", err)
+	}
+	if err := s.checkAssetIndexes(ctx, plan, pinned); err != nil {
+		return err
 	}
 	for _, a := range assets {
 		files := pinned[:len(a.keys)]

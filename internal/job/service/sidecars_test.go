@@ -2,6 +2,7 @@ package service_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -100,13 +101,37 @@ func TestIndexOfAnotherVersionFailsItsInput(t *testing.T) {
 	f.runToEnd(spec, api.JobSucceeded)
 }
 
-func TestKnownBugUploadedIndexOutlastsItsData(t *testing.T) {
+func TestUploadedIndexOfOtherDataFailsItsTask(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	f.putObjects(map[string]string{"in/a.dat": "old", "in/a.dat.bai": "index of old"})
-	f.putObjects(map[string]string{"in/a.dat": "new"})
+	long := strings.Repeat("ACGT\n", 300_000)
+	f.putObjects(map[string]string{"in/a.fa": ">a\n" + long, "in/a.fa.fai": "a\t1200000\t3\t4\t5\n", "other": ""})
+	mapping, reducing, sheet := f.newSpec(mapPhase("true")), f.newSpec(reduceFilesPhase("true")), f.newSpec(mapPhase("true $fasta $index"))
+	mapping.Inputs, mapping.Sidecars = []string{f.getURL("in/a.fa")}, []string{".fai"}
+	sheet.Inputs, sheet.Tasks = nil, "fasta,index\n"+f.getURL("in/a.fa")+","+f.getURL("in/a.fa.fai")+"\n"
+	withAssets := f.newSpec(mapPhase("true"))
+	withAssets.Inputs, withAssets.Assets = []string{f.getURL("other")}, []api.Asset{{URL: f.getURL("in/")}}
+	for _, spec := range []api.JobSpec{mapping, reducing, sheet, withAssets} {
+		f.runToEnd(spec, api.JobSucceeded)
+	}
+	f.putObjects(map[string]string{"in/a.fa": ">a\n" + long + "AC\n"})
+	for _, spec := range []api.JobSpec{mapping, reducing, sheet} {
+		_, results := f.runToEnd(spec, api.JobFailed)
+		require.Contains(t, results[len(results)-1].Error.Message, "was made for other bytes")
+		spec.AllowDamagedInputs = true
+		f.runToEnd(spec, api.JobSucceeded)
+	}
+	_, err := f.jobs.DryRunJob(t.Context(), f.user, &withAssets)
+	require.ErrorContains(t, err, "was made for other bytes")
+}
+
+func TestKnownBugUploadedIndexWithTheSameOffsetsOutlastsItsData(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a.fa": ">a\nACGT\n", "in/a.fa.fai": "a\t4\t3\t4\t5\n"})
+	f.putObjects(map[string]string{"in/a.fa": ">a\nACGT\n>b\nACGT\n"})
 	spec := f.newSpec(mapPhase("true"))
-	spec.Inputs, spec.Sidecars = []string{f.getURL("in/a.dat")}, []string{".bai"}
+	spec.Inputs, spec.Sidecars = []string{f.getURL("in/a.fa")}, []string{".fai"}
 	status := f.waitForStatus(f.submitJob(spec), func(status *api.JobStatus) bool { return status.State.IsFinal() })
-	testenv.ExpectBugIf(t, "N349", status.State == api.JobSucceeded, "a task has read new data with the old index")
+	testenv.ExpectBugIf(t, "N349", status.State == api.JobSucceeded, "a task has read appended data with the old index")
 }
