@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
@@ -25,8 +24,9 @@ const (
 	// metadataStartTimeout is how long the other roles wait for the metadata role, which then starts in the background.
 	metadataStartTimeout  = 3 * time.Second
 	metadataRetryInterval = 5 * time.Second
-	// The default cache is a share of the machine's memory, within bounds. See journal/scale.md.
+	// The default cache is a share of the memory of the machine or the container, within bounds. See journal/scale.md.
 	memoryPerCacheByte    = 12
+	minMemoryPerCacheByte = 4
 	minMetadataCacheBytes = 512 << 20
 	maxMetadataCacheBytes = 3 << 30
 	// metadataStopTimeout bounds a shutdown's wait for a full or failed disk. The log makes the final flush optional.
@@ -162,9 +162,8 @@ func (n *Node) waitForMetadataDisk(ctx context.Context, disk vfs.FS, period time
 
 // computeMetadataCacheBytes leaves most memory to the page cache, because the heap grows to three times the block cache.
 func computeMetadataCacheBytes() uint64 {
-	var system unix.Sysinfo_t
-	_ = unix.Sysinfo(&system) // It fails only for a bad pointer.
-	return min(max(system.Totalram*uint64(system.Unit)/memoryPerCacheByte, minMetadataCacheBytes), maxMetadataCacheBytes)
+	memoryBytes := getMemoryBytes()
+	return min(max(memoryBytes/memoryPerCacheByte, minMetadataCacheBytes), maxMetadataCacheBytes, memoryBytes/minMemoryPerCacheByte)
 }
 
 // getMinLateTickCount is higher for a gateway, whose own clients wait for it whichever replicas lead. Nodes that share a process are late together.

@@ -33,6 +33,7 @@ const (
 // Run runs a node as the main work of its process, until ctx ends, a listener or a database fails, or the cluster refuses the node.
 func Run(ctx context.Context, config Config) error {
 	defer runtime.KeepAlive(configureGarbageCollector(config))
+	limitRuntimeMemory()
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU()) // The runtime's default observes a cgroup's quota.
 	if os.Getenv("GOMAXPROCS") == "" && runtime.NumCPU() <= smallMachineCores {
 		runtime.GOMAXPROCS(runtime.NumCPU() + config.countSyncingRoles())
