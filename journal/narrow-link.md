@@ -63,3 +63,26 @@ The network's errors were not examined. The short wait confirmed more writes in 
 
 **Cost.** On the 8 MB/s link at 120%, the slowest writes take up to 5.4 s in the first 8 s, instead of 3.4 s. Then they take 2.5 s as before, and 2 s after the overload 0.4 s, in both builds.
 They confirmed 95 and 88% of the link's rate (one run each, side by side). A run that shared its cores with a build confirmed 64%. An overload that ends within 7 s can leave a queue of 7 s.
+
+## Large uploads
+
+The window above covers writes of up to 1 MiB. Larger ones [failed late](bugs/n1076-late-errors-on-a-narrow-link.md), because a narrow link looked like a lost node.
+
+| Option | Verdict |
+| --- | --- |
+| Chunks in the window of small writes | Rejected: the chunks of one paused node or slow disk would hold it, and stop all small writes of the gateway |
+| A timeout for chunks in the send queue | Rejected: a single upload has 32 chunks in flight, which are 20 s of such a link, and would fail although it is alone |
+| Fail every upload that has had no answer for 8 s | Rejected: it has used the link by then, and a long upload loses all its bytes |
+| The receiver reports slow frames; a window for each such node | Built. Of 25 uploads 9 succeeded, but five failed at their commit after 40 s: 24 chunks in flight left Raft too little of the link |
+| **One window for all such nodes** | Chosen |
+
+A local cluster with 1.6 MB/s between the sites. For 10 s it was offered 20 uploads of 2 MiB and five of 8 MiB, beside 60 small writes: five times its rate. One run each, on a loaded machine.
+
+| Build | Uploads confirmed | Refused within 10 s | Later errors |
+| --- | --- | --- | --- |
+| Before | 0 | 0 | 24, up to 32 s after the last byte; one was unanswered after 40 s |
+| Now | 9, within 42 s | 15 | 1, whose commit timed out after its transfer |
+
+At 6 MB/s every request of that load succeeded. The link emulator used to deliver each read of up to 256 KiB at once, at the end of its time; under a limit it now delivers packets, at the same rate. That is in the second row only.
+
+**Left.** Uploads that begin before the first report are all admitted. At 0.2 MB/s, where a connection got one packet in over 3 s, connections were still closed, and uploads failed after up to 27 s, in steps of under 10 s.

@@ -169,14 +169,16 @@ func BenchmarkCompose10000Parts(b *testing.B) {
 	store, data := openTestStore(b, Config{Directory: b.TempDir()}, manualTuning), makeData(1, partSize)
 	require.NoError(b, storeData(store, 0, data))
 	partChecksum := checksum.Compute(data)
-	runConcurrently(b, 16, partCount, func(i int) error { return store.compose(b.Context(), makeID(i+1), makeIDs(0), partChecksum, nil) })
+	runConcurrently(b, 16, partCount, func(i int) error {
+		return store.compose(b.Context(), &blobpb.ComposeRequest{Id: makeID(i + 1), Sources: makeIDs(0), Checksum: partChecksum})
+	})
 	var sources []*blobpb.WriteID
 	var sum uint64
 	for i := range partCount {
 		sources, sum = append(sources, makeID(i+1)), checksum.CRC64NVME.Combine(sum, partChecksum, partSize)
 	}
 	for b.Loop() {
-		require.NoError(b, store.compose(b.Context(), makeID(partCount+1), sources, sum, nil))
+		require.NoError(b, store.compose(b.Context(), &blobpb.ComposeRequest{Id: makeID(partCount + 1), Sources: sources, Checksum: sum}))
 		b.StopTimer()
 		require.NoError(b, store.DeleteCopies(makeIDs(partCount+1)))
 		b.StartTimer()

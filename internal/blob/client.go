@@ -39,6 +39,8 @@ type Client struct {
 	// nodeWindows maps an rpc.NodeID to its *nodeWindow. lastPutTime is that of the last small copy.
 	nodeWindows sync.Map
 	lastPutTime atomic.Pointer[time.Time]
+	// backlogWindow replaces the windows of the nodes that report a backlog.
+	backlogWindow nodeWindow
 }
 
 // NewClient returns a client that calls other nodes through transport.
@@ -131,7 +133,12 @@ func (c *Client) ReadRanges(ctx context.Context, node rpc.NodeID, ranges []Range
 // Compose creates copy id as the concatenation of copies on the same node, in time proportional to their
 // count and not their size. The sources stay independent. checksum must match the combined checksum.
 func (c *Client) Compose(ctx context.Context, node rpc.NodeID, id *blobpb.WriteID, sources []*blobpb.WriteID, checksum uint64, label []byte) error {
-	_, err := composeMethod.Call(ctx, c.transport, node, &blobpb.ComposeRequest{Id: id, Sources: sources, Checksum: checksum, Label: label})
+	return c.SendComposition(ctx, node, &blobpb.ComposeRequest{Id: id, Sources: sources, Checksum: checksum, Label: label})
+}
+
+// SendComposition is Compose with all fields of its request.
+func (c *Client) SendComposition(ctx context.Context, node rpc.NodeID, request *blobpb.ComposeRequest) error {
+	_, err := composeMethod.Call(ctx, c.transport, node, request)
 	return err
 }
 

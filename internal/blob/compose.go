@@ -35,7 +35,8 @@ type composition struct {
 }
 
 // compose creates copy id from the assembly of its sources, or else from hard links to the large ones and a copy of the small ones.
-func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blobpb.WriteID, sum uint64, label []byte) error {
+func (s *Store) compose(ctx context.Context, request *blobpb.ComposeRequest) error {
+	id, sources, sum, label := request.Id, request.Sources, request.Checksum, request.Label
 	if len(sources) > MaxComposeSources {
 		return rpc.Errorf(rpc.Invalid, "source count %d exceeds the limit of %d", len(sources), MaxComposeSources)
 	}
@@ -54,7 +55,7 @@ func (s *Store) compose(ctx context.Context, id *blobpb.WriteID, sources []*blob
 		return err
 	}
 	if p.size > p.packedSize {
-		if err := s.space.checkCapacity(p.duplicatedSize); err != nil {
+		if err := s.space.checkCapacity(p.duplicatedSize); err != nil && !request.IsSourceTemporary {
 			return err
 		}
 		if err := p.verifySources(ctx); err != nil {

@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -59,7 +60,9 @@ func (m *model) composeCopy(store *Store, sequence int, sources ...int) error {
 		data = append(data, m.contents[source]...)
 	}
 	return m.recordWrite(sequence, data, func() error {
-		return store.compose(context.Background(), makeID(sequence), makeIDs(sources...), checksum.Compute(data), makeLabel(sequence))
+		return store.compose(context.Background(), &blobpb.ComposeRequest{
+			Id: makeID(sequence), Sources: makeIDs(sources...), Checksum: checksum.Compute(data), Label: makeLabel(sequence),
+		})
 	})
 }
 

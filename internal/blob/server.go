@@ -77,7 +77,7 @@ func Serve(transport *rpc.Transport, store *Store, client *Client) (countUploads
 	composeMethod.Handle(transport, func(ctx context.Context, from rpc.NodeID, request *blobpb.ComposeRequest) (*rpc.Empty, error) {
 		return &rpc.Empty{}, store.runUnlessStalled(ctx, func(ctx context.Context) error {
 			return s.createCopy(ctx, from, request.Id, request.Checksum, func() error {
-				return store.compose(ctx, request.Id, request.Sources, request.Checksum, request.Label)
+				return store.compose(ctx, request)
 			})
 		})
 	})

@@ -102,9 +102,10 @@ func (b *copyBatcher) recordAnswer(node rpc.NodeID, now time.Time) {
 	}
 }
 
-func (b *copyBatcher) listStalledNodes(now time.Time) (nodes []rpc.NodeID) {
+// listStalledNodes returns those that have owed an answer for timeout. The caller holds mutex.
+func (b *copyBatcher) listStalledNodes(now time.Time, timeout time.Duration) (nodes []rpc.NodeID) {
 	for node, batches := range b.unanswered {
-		if now.Sub(batches.since) > stalledNodeTimeout {
+		if now.Sub(batches.since) > timeout {
 			nodes = append(nodes, node)
 		}
 	}
@@ -149,7 +150,7 @@ func (b *copyBatch) addCopy(small *blobpb.SmallCopy, outcomes chan<- copyOutcome
 // openBatch returns nil if placement fails. The caller holds the batcher's mutex.
 func (s *Service) openBatch(kind batchKind) *copyBatch {
 	b := s.batcher
-	request := cluster.PlacementRequest{Size: maxBatchBytes, CopiesPerSite: kind.copiesPerSite, Exclude: b.listStalledNodes(time.Now())}
+	request := cluster.PlacementRequest{Size: maxBatchBytes, CopiesPerSite: kind.copiesPerSite, Exclude: b.listStalledNodes(time.Now(), stalledNodeTimeout)}
 	interval := batchInterval
 	if kind.hasLocalCopy {
 		request.Chosen, interval = []rpc.NodeID{s.Member.GetTransport().Self().ID}, localBatchInterval
@@ -204,18 +205,26 @@ func (s *Service) sendBatch(batch *copyBatch) {
 
 // putCopies sends batch to nodes, and passes each outcome to its write. done must not block.
 func (s *Service) putCopies(batch *copyBatch, nodes []rpc.NodeID, done func(areDurable bool)) {
-	// A batch of one large copy may be slow without a stall.
-	isTimed, addResult := batch.timer != nil, joinResults(len(nodes)*len(batch.copies), done)
+	addResult := joinResults(len(nodes)*len(batch.copies), done)
 	for _, node := range nodes {
-		if isTimed {
-			s.batcher.recordSend(node, time.Now())
-		}
-		s.Blobs.StartPuts(node, batch.copies, func(index int, incarnation uint64, err error) {
-			if isTimed && index == 0 {
-				s.batcher.recordAnswer(node, time.Now())
-			}
+		s.startPuts(node, batch.copies, func(index int, incarnation uint64, err error) {
 			batch.outcomes[index] <- copyOutcome{node, incarnation, err}
 			addResult(err == nil)
 		})
 	}
+}
+
+// startPuts is blob.Client.StartPuts that tracks the answers which node owes.
+func (s *Service) startPuts(node rpc.NodeID, copies []*blobpb.SmallCopy, done func(index int, incarnation uint64, err error)) {
+	if len(copies[0].Data) > maxBatchedSize { // A large copy may be slow without a stall.
+		s.Blobs.StartPuts(node, copies, done)
+		return
+	}
+	s.batcher.recordSend(node, time.Now())
+	s.Blobs.StartPuts(node, copies, func(index int, incarnation uint64, err error) {
+		if index == 0 {
+			s.batcher.recordAnswer(node, time.Now())
+		}
+		done(index, incarnation, err)
+	})
 }

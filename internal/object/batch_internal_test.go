@@ -19,8 +19,8 @@ func TestNodeIsStalledWhileItOwesAnAnswerWithoutProgress(t *testing.T) {
 	b.recordSend(1, late)
 	b.recordAnswer(1, late)
 	b.recordSend(2, late)
-	require.Equal(t, []rpc.NodeID{2}, b.listStalledNodes(late))
-	require.ElementsMatch(t, []rpc.NodeID{1, 2}, b.listStalledNodes(late.Add(2*stalledNodeTimeout)))
+	require.Equal(t, []rpc.NodeID{2}, b.listStalledNodes(late, stalledNodeTimeout))
+	require.ElementsMatch(t, []rpc.NodeID{1, 2}, b.listStalledNodes(late.Add(2*stalledNodeTimeout), stalledNodeTimeout))
 }
 
 func TestWriterIsBusyOnlyAfterASustainedRate(t *testing.T) {

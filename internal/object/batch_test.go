@@ -61,3 +61,12 @@ func TestBatchedWritesSurviveTheLossOfANode(t *testing.T) {
 		require.Len(t, version.Blob.Copies, 2)
 	}
 }
+
+func TestIdleWriterAvoidsAStalledNodeUnlessAllOfItsSiteAre(t *testing.T) {
+	f := newStagingFixture(t)
+	first, second := rpc.ComputeNodeID(westStore), rpc.ComputeNodeID("west-storage-2")
+	for range 4 {
+		require.NotContains(t, f.east.ChooseFirstNodes(f.bucket, first), first)
+	}
+	require.Len(t, f.east.ChooseFirstNodes(f.bucket, first, second), 2)
+}

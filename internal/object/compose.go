@@ -63,12 +63,13 @@ func (c *copySet) composeOnNode(ctx context.Context, node rpc.NodeID, sources []
 		}
 	}
 	for checked := false; ; checked = true {
+		request := &blobpb.ComposeRequest{Id: c.ticket.ID, Sources: ids, Checksum: sum, Label: label, IsSourceTemporary: len(ids) > 0 && ids[0] == nil}
 		release, err := c.relocateSources(ctx, node, sources, ids)
 		defer release()
 		if err != nil {
 			return err
 		}
-		err = c.service.Blobs.Compose(ctx, node, c.ticket.ID, ids, sum, label)
+		err = c.service.Blobs.SendComposition(ctx, node, request)
 		if checked || !isSourceGone(err) {
 			return err
 		}

@@ -69,3 +69,14 @@ func (s *Service) DuplicateBlob(ctx context.Context, bucket *clusterpb.Bucket, s
 	_, err := copies.duplicateBlob(ctx, source)
 	return err
 }
+
+// ChooseFirstNodes returns the nodes of an idle writer's next blob, while stalled has owed an answer for an hour.
+func (s *Service) ChooseFirstNodes(bucket *clusterpb.Bucket, stalled ...rpc.NodeID) []rpc.NodeID {
+	for _, node := range stalled {
+		s.batcher.recordSend(node, time.Now().Add(-time.Hour))
+		defer s.batcher.recordAnswer(node, time.Now())
+	}
+	copies := s.openCopySet(bucket, "key", Destination{})
+	defer copies.close()
+	return (&smallStore{copySet: &copies}).chooseFirstNodes(nil)
+}

@@ -183,7 +183,7 @@ func (s *smallStore) startFirstCopies(preferred []rpc.NodeID, isChained bool) {
 			return
 		}
 	}
-	nodes := s.chooseFurtherNodes(preferred)
+	nodes := s.chooseFirstNodes(preferred)
 	if isChained {
 		s.chain = service.newChain(nodes)
 	}
@@ -195,6 +195,19 @@ func (s *smallStore) startFirstCopies(preferred []rpc.NodeID, isChained bool) {
 	batch.addCopy(s.newCopy(), s.outcomes)
 	s.recordRequests(nodes)
 	service.sendChain(batch)
+}
+
+// chooseFirstNodes is chooseFurtherNodes that avoids a node whose copy would be hedged. The cluster takes 10 s to find such a node slow.
+func (s *smallStore) chooseFirstNodes(preferred []rpc.NodeID) []rpc.NodeID {
+	b := s.service.batcher
+	b.mutex.Lock()
+	s.excluded = b.listStalledNodes(time.Now(), s.service.storeLatency.getHedgeDelay())
+	b.mutex.Unlock()
+	nodes, hasExcluded := s.chooseFurtherNodes(preferred), len(s.excluded) > 0
+	if s.excluded = nil; s.placementErr != nil && hasExcluded { // A whole site is slow.
+		return s.chooseFurtherNodes(preferred)
+	}
+	return nodes
 }
 
 // startCopies sends the blob to preferred, and to the further nodes that a full set needs.
@@ -233,7 +246,7 @@ func (s *smallStore) sendCopies(nodes []rpc.NodeID) {
 	s.recordRequests(nodes)
 	outcomes, copies := s.outcomes, []*blobpb.SmallCopy{s.newCopy()}
 	for _, node := range nodes {
-		s.service.Blobs.StartPuts(node, copies, func(_ int, incarnation uint64, err error) {
+		s.service.startPuts(node, copies, func(_ int, incarnation uint64, err error) {
 			outcomes <- copyOutcome{node, incarnation, err}
 		})
 	}

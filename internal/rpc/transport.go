@@ -21,6 +21,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -94,6 +95,7 @@ type Transport struct {
 	identity        atomic.Pointer[Identity]
 	clusterMismatch atomic.Pointer[error]
 	peerVersion     atomic.Uint32
+	backlogTime     atomic.Pointer[time.Time]
 	slowNodes       atomic.Pointer[[]NodeID]
 
 	// storageStreams holds the streams that monitorRevocations checks.

@@ -925,13 +925,15 @@ func (x *BatchResponse) GetResults() []*Result {
 }
 
 type ComposeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Sources       []*WriteID             `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
-	Checksum      uint64                 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Label         []byte                 `protobuf:"bytes,15,opt,name=label,proto3" json:"label,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Id       *WriteID               `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Sources  []*WriteID             `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	Checksum uint64                 `protobuf:"fixed64,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// The caller deletes the first source afterwards, so a link to it needs no capacity. Version 4 ignores it.
+	IsSourceTemporary bool   `protobuf:"varint,4,opt,name=is_source_temporary,json=isSourceTemporary,proto3" json:"is_source_temporary,omitempty"`
+	Label             []byte `protobuf:"bytes,15,opt,name=label,proto3" json:"label,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ComposeRequest) Reset() {
@@ -983,6 +985,13 @@ func (x *ComposeRequest) GetChecksum() uint64 {
 		return x.Checksum
 	}
 	return 0
+}
+
+func (x *ComposeRequest) GetIsSourceTemporary() bool {
+	if x != nil {
+		return x.IsSourceTemporary
+	}
+	return false
 }
 
 func (x *ComposeRequest) GetLabel() []byte {
@@ -1320,11 +1329,12 @@ const file_internal_blob_blobpb_wire_proto_rawDesc = "" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12 \n" +
 	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\">\n" +
 	"\rBatchResponse\x12-\n" +
-	"\aresults\x18\x01 \x03(\v2\x13.mobula.blob.ResultR\aresults\"\x98\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x13.mobula.blob.ResultR\aresults\"\xc8\x01\n" +
 	"\x0eComposeRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12.\n" +
 	"\asources\x18\x02 \x03(\v2\x14.mobula.blob.WriteIDR\asources\x12\x1a\n" +
-	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x14\n" +
+	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12.\n" +
+	"\x13is_source_temporary\x18\x04 \x01(\bR\x11isSourceTemporary\x12\x14\n" +
 	"\x05label\x18\x0f \x01(\fR\x05label\"\x89\x01\n" +
 	"\x10ReplicateRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.mobula.blob.WriteIDR\x02id\x12)\n" +

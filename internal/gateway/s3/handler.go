@@ -103,7 +103,9 @@ func (h *Handler) ServeHTTP(response http.ResponseWriter, request *http.Request)
 	e.ticket, e.body.ticket = h.admission.NewTicket(response), &e.ticket
 	e.setHeader(monitor.RequestIDHeader, e.monitored.ID)
 	if err := e.serveRequest(); err != nil {
-		e.writeError(err)
+		if e.writeError(err); e.monitored.ErrorStatus == http.StatusServiceUnavailable {
+			admission.DiscardBody(response, request)
+		}
 	}
 }
 

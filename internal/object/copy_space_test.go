@@ -14,10 +14,9 @@ import (
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/object"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-func TestKnownBugCopyNeedsTwiceItsSizeOnAnotherNode(t *testing.T) {
+func TestCopyNeedsOnlyItsSizeOnAnotherNode(t *testing.T) {
 	const size = 8 << 20
 	t.Parallel()
 	// The source's nodes have no room for the copy, and the other node of each site has room for one.
@@ -39,6 +38,5 @@ func TestKnownBugCopyNeedsTwiceItsSizeOnAnotherNode(t *testing.T) {
 		SourceBucket: f.bucket, SourceKey: "source", Bucket: f.bucket, Key: "copy",
 		Prepare: func(source *metadatapb.Object) (*metadatapb.Attributes, error) { return source.Attributes, nil },
 	})
-	testenv.ExpectBug(t, "N877", err)
-	putObject("copy")
+	require.NoError(t, err)
 }
