@@ -145,7 +145,13 @@ func (a *attempt) checkProgress() {
 		a.cancel(errUnresponsive)
 	// An upload can delay the health check behind its own bytes, so the result applies only while the attempt makes no progress.
 	case since != 0 && a.client.isUnresponsive(a.endpoint, since) && a.waitingSince.Load() == since:
-		a.cancel(errUnresponsive)
+		if !a.client.config.DisableRetries {
+			a.cancel(errUnresponsive)
+			return
+		}
+		// No other attempt would follow, and a gateway that only lacks CPU time still answers this one.
+		a.endpoint.failedAt.CompareAndSwap(0, readClock())
+		a.timer.Reset(silenceInterval)
 	default:
 		a.timer.Reset(silenceInterval)
 	}

@@ -57,6 +57,35 @@ func TestWaitsForGatewayThatHoldsRequest(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// The starved gateway answers its health check only after the request, and that only after the client has turned to the other one.
+func TestOnlyAttemptOutlastsAFailedHealthCheck(t *testing.T) {
+	t.Parallel()
+	hasRequest, isAvoided := make(chan struct{}), make(chan struct{})
+	starved := startServer(t, func(_ http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPut {
+			close(hasRequest)
+		}
+		select {
+		case <-isAvoided:
+		case <-request.Context().Done():
+		}
+	})
+	other := startServer(t, func(http.ResponseWriter, *http.Request) {})
+	c, outcome := newClient(t, client.Config{DisableRetries: true}, starved, other), make(chan error, 1)
+	go func() {
+		_, err := c.PutObject(t.Context(), "bucket", "key", nil, client.PutOptions{})
+		outcome <- err
+	}()
+	<-hasRequest
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		return c.DeleteBucket(ctx, "bucket") == nil
+	}, time.Minute, 10*time.Millisecond)
+	close(isAvoided)
+	require.NoError(t, <-outcome)
+}
+
 func TestAvoidsFailedEndpointUntilItIsReady(t *testing.T) {
 	t.Parallel()
 	var listCount atomic.Int64

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestWarmingCoversItsRingInBatches(t *testing.T) {
@@ -31,4 +33,11 @@ func TestWarmingCoversItsRingInBatches(t *testing.T) {
 		}
 		require.Len(t, warmed, test.nodeCount, "%+v", test)
 	}
+}
+
+// Placement passes every node of a site within seconds, and a write to one without a connection waits for a handshake.
+func TestKnownBugGatewayLacksConnectionsAfterARestartOfAllNodes(t *testing.T) {
+	ring := make([]int32, 600)
+	count := len(ring) - len(listWarmingBatch(ring, 0, true))
+	testenv.ExpectBugIf(t, "N371", count > 0, "%v after their restart, a gateway has not dialed %d of a site's %d nodes", warmingInterval, count, len(ring))
 }

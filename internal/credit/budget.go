@@ -14,6 +14,8 @@ const (
 	reconciliationShare = 0.5
 	// targetUtilization is the load up to which lasting deferrable work fills a host. Beyond it, users' requests queue for a core.
 	targetUtilization = 0.5
+	// Above busyUtilization, further work takes its CPU time from other work.
+	busyUtilization = 0.85
 	// A host above saturatedUtilization reports saturatedSpareRate, which ends all bursts.
 	saturatedUtilization = 0.95
 	saturatedSpareRate   = math.MinInt32
@@ -74,11 +76,20 @@ func (b *Budget) computeSpareRate() int32 {
 	if b.coreCount == 0 {
 		return math.MaxInt32
 	}
-	if targetUtilization-b.spareCores/b.coreCount > saturatedUtilization {
+	if b.computeUtilization() > saturatedUtilization {
 		return saturatedSpareRate
 	}
 	return int32(b.spareCores * costsPerCoreSecond / float64(b.replicaCount))
 }
+
+// LacksCPU reports whether the host's recent load exceeds busyUtilization.
+func (b *Budget) LacksCPU() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.coreCount > 0 && b.computeUtilization() > busyUtilization
+}
+
+func (b *Budget) computeUtilization() float64 { return targetUtilization - b.spareCores/b.coreCount }
 
 // RecordPeerSpareRate reports the spare rate of a host with replicas of the same groups, which repeats the work that this host admits.
 func (b *Budget) RecordPeerSpareRate(peerID uint32, spareRate int32) {

@@ -74,6 +74,7 @@ func (n *Node) startGateway() error {
 		wallclock.ExpectBounds(firstClockReadingTimeout)
 	}
 	limits := admission.NewController()
+	limits.SetCPUSignal(n.budget.LacksCPU)
 	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, limits, n.logger), s3.NewHandler(authenticator, n.Objects, limits)
 	s3Handler.SetDomains(n.config.HTTPDomains)
 	requestMonitor, err := n.startMonitor()

@@ -66,10 +66,10 @@ func Run(ctx context.Context, config Config) error {
 	if config.hasRole(clusterpb.Role_ROLE_METADATA) && os.Getenv("GOGC") == "" {
 		go limitHeapGrowth(ctx)
 	}
-	if config.hasRole(clusterpb.Role_ROLE_METADATA) {
+	if config.hasRole(clusterpb.Role_ROLE_METADATA) || config.hasRole(clusterpb.Role_ROLE_GATEWAY) {
 		go func() {
 			if err := n.budget.WatchCPU(ctx, coreCount); err != nil {
-				n.logger.Warn("the CPU load is unknown, so jobs get only --min-job-cpu-percent", "error", err)
+				n.logger.Warn("the CPU load is unknown, so it counts as full, and jobs get only --min-job-cpu-percent", "error", err)
 			}
 		}()
 	}

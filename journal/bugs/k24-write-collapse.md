@@ -48,7 +48,7 @@ Every key read back in every run. The first two runs had the bound on the queue;
 | The same for 300 s | 14,899 | 32 | **Fail:** from 160 s on, 9,900 to 14,900 a second at a p50 of 240 to 900 ms, and about 18,000 PUTs failed |
 
 An instrumented run of 300 s (14,205 offered, 623 s taken) held for about 240 s, and then served 8,800 to 14,000 a second. Compactions took 9% of the CPU by then. So the sustained
-capacity is probably near or below 85% of the first seconds' peak, and refusals still cost about a tenth of it (`TestKnownBugRetriesSustainAnOverloadNearCapacity`).
+capacity is probably near or below 85% of the first seconds' peak, and refusals still cost about a tenth of it (now `TestRetriesDoNotSustainAnOverloadNearCapacity`).
 
 The pause script ran three more times on a quiet host, with 8ae5401 and version 2 in turn. This version passed all three without an error, at 16,754, 17,837 and 19,402 a second.
 Version 2 failed all three, at 19,084, 20,850 and 22,672. Each rate is 85% of that run's peak, so the fixes of this version cost about 14% of the peak.
@@ -117,3 +117,33 @@ One run each of 4b12b43, at full size on a quiet 32-core guest, after [the cuts 
 | --- | --- | --- |
 | Pause, at 85% | 29,071; 24,710 | No verdict: the overload began with the deletes, before the pause. Half of the run confirmed 17,000 to 21,200 a second, and 251 PUTs failed |
 | Burst, at 70% | 29,473; 20,631 | Pass, without an error. The p99 was 90 to 140 ms before, 2.5 s in the 5 s after the burst, 200 ms in the next, and then 124 to 184 ms |
+
+## A budget for refusals
+
+**The rig** makes one gateway the limit: it has one core or a CPU quota, and the rest of a local cluster has seven cores. The hypervisor took 30 to 50% of all cores, so only large differences count.
+With a quota of 0.3 cores, 15 s at twice the peak left **7 to 18% of the peak** confirmed for over 20 s afterwards, beside refusals at 0.7 to 1.5 times the peak.
+
+**What sustains it.** In a profile, the handler had 24% of the CPU time, and refusing within it 12%. The rest was accepting, reading, parsing and answering in `net/http` and the kernel. So a refusal costs over half of a write, and it already
+precedes the signature, the body and the log: nothing is left to skip. Each refusal returns as a retry, so a backlog of one second's capacity keeps the gateway from serving it. Only a request that stays unanswered costs nothing and stops its client.
+
+| Option | Result |
+| --- | --- |
+| Always one refusal for 16 completions; the others wait for up to 7 s | Rejected: where the shards are the limit, the backlog then outlasts an overload by 7 s instead of 1 s, and `TestLimiterKeepsGoodputAndBoundsLatencyPastCapacity` fails |
+| The same, oldest first | Rejected: 19 to 54% of the peak, against 45 to 86% with the newest first and 35 to 78% without a budget (5,000 clients, one run each). New requests wait too, and take all connections |
+| The budget only above 85% of the cores, without a bound on the held requests | With 7,000 clients no better than before, and slower to recover: it reached the limit of 10,000 connections, where each request replaces another's connection |
+| Replacing only connections that have been idle for a while | Not built: health checks on new connections would fail |
+| **The budget above 85%, for up to half of the connections** | Below |
+
+An open loop of 1,000 PUTs a second, and for 15 s 7,000 clients in a closed loop, on one core. Two alternating runs; every key read back, and no call failed.
+
+| Build | Confirmed a second meanwhile | Refused a second |
+| --- | --- | --- |
+| Before | 1,720; 1,630 | 2,900; 2,900 |
+| Now | 2,430; 1,800 | 1,400; 1,600 |
+
+Both builds had their usual latency 5 to 10 s after the clients had stopped. The model's test at 90% load, which was expected to fail, now passes unchanged.
+
+**Cost.** A gateway without spare CPU time answers `SlowDown` after up to 7 s, and holds a quarter more connections.
+
+**Still open.** Past the bound, refusals are as before (`TestKnownBugLargeBacklogSustainsAnOverload`). The three scripts had no quiet cores. On eight, whose peak was 2,200 to 2,600 a second, a build without the budget confirmed the whole
+rate in every period of the pause and of the burst, without an error. But the first failed by a p50 of 833 ms, and the second gave no verdict.

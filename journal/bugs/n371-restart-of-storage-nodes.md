@@ -75,3 +75,5 @@ The steps are within each other's noise. On new clusters at 9c517088, while the 
 the earlier p99 and 300 ms, by 1 ms. While the host took 30% or more, it was 550 to 1,453 ms, after 249 to 416.
 
 **Left.** In the first second the gateways dial every node, and writes wait for that. The rig's metadata core is then saturated too, a quarter of it by reconciliations. A delay of those was not tried. The change has not run on 476 nodes.
+
+`TestKnownBugGatewayLacksConnectionsAfterARestartOfAllNodes` shows the part of this that needs no clock: a gateway dials 64 nodes of a site in 2 s, so writes open most of the connections.

@@ -25,6 +25,13 @@ func newController(requestLimit int, memoryLimit int64) *Controller {
 	return &Controller{reads: newLimiter(requestLimit), writes: newLimiter(requestLimit), memory: newMemoryBudget(memoryLimit)}
 }
 
+// SetCPUSignal limits the rate of refusals while lacksCPU is true. It precedes all requests.
+func (c *Controller) SetCPUSignal(lacksCPU func() bool) {
+	for _, l := range []*limiter{c.reads, c.writes} {
+		l.lacksCPU, l.maxHeldCount = lacksCPU, getConnectionLimit()/2
+	}
+}
+
 // Ticket is what one request occupies, until Release.
 type Ticket struct {
 	controller *Controller
@@ -44,7 +51,7 @@ func (c *Controller) NewTicket(response http.ResponseWriter) Ticket {
 	return Ticket{controller: c, response: response}
 }
 
-// Admit counts the request toward the limit of reads or of writes, or fails with Overloaded within maxQueueDelay.
+// Admit counts the request toward the limit of reads or of writes, or fails with Overloaded within maxHoldDelay.
 // hasBackoff means that the client is known to wait before it retries.
 func (t *Ticket) Admit(method string, hasBackoff bool) error {
 	selected := t.controller.writes

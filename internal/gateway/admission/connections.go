@@ -30,10 +30,12 @@ type ConnectionLimiter struct {
 }
 
 // NewConnectionLimiter returns a limiter that leaves half of the process's file descriptors to other uses.
-func NewConnectionLimiter() *ConnectionLimiter {
+func NewConnectionLimiter() *ConnectionLimiter { return newConnectionLimiter(getConnectionLimit()) }
+
+func getConnectionLimit() int {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // It fails only for a bad pointer.
-	return newConnectionLimiter(int(min(files.Cur/2, maxConnectionCount)))
+	return int(min(files.Cur/2, maxConnectionCount))
 }
 
 func newConnectionLimiter(limit int) *ConnectionLimiter {

@@ -16,8 +16,13 @@ const (
 	minConcurrentRequests = 512
 	// targetLatency is ten times that of an idle write, and far below the age at which a leader resolves a staged record.
 	targetLatency = 250 * time.Millisecond
-	// maxQueueDelay bounds the wait for admission. With the wait for the cluster, a request is still answered within 10 s.
+	// A request that waits for admission is refused after maxQueueDelay, or after up to maxHoldDelay if the gateway cannot afford
+	// a refusal. The wait counts toward the request's deadline, so it is still answered within 10 s.
 	maxQueueDelay = time.Second
+	maxHoldDelay  = 7 * time.Second
+	// The budget of refusals gains refusalsPerCompletion for each request that ends, up to maxRefusalBudget.
+	refusalsPerCompletion = 1.0 / 16
+	maxRefusalBudget      = 512
 	// limiterWindow is the shortest time over which completions are counted.
 	limiterWindow = 100 * time.Millisecond
 	// overloadWindowCount consecutive slow windows mean overload. The backlog of a failover completes in fewer.
@@ -27,21 +32,27 @@ const (
 )
 
 // limiter bounds the requests in progress. Past capacity the excess waits here, where it costs no CPU, and is then refused.
-// An immediate refusal could return as a retry at once, and refusals would take the cores from the admitted requests.
-// A client that backs off is refused at once behind a backlog, because its wait costs nothing there, and a connection here.
+// A refused attempt costs the gateway over half as much as a write, and returns as a retry, so refusals could take the cores from the
+// admitted requests and sustain the overload. While the cores are busy, they therefore have a budget. Past it a request
+// keeps waiting, which also keeps its client from sending another. See journal/bugs/k24-write-collapse.md.
+// Otherwise a client that backs off is refused at once behind a backlog, because its wait costs nothing there, and a connection here.
 // A window is slow if most of its small requests exceeded targetLatency. Under overload the limit becomes
 // the completion rate times targetLatency, which by Little's law brings latency back to that target.
 // A stall completes nothing, and so leaves the limit alone. A request that waits for its client is in no queue
 // of the cluster, so it does not count, and neither does that time.
 type limiter struct {
 	clientWaitCount atomic.Int64
+	// While lacksCPU is true, up to maxHeldCount requests are held. Near the limit of connections, each further request would need a new one.
+	lacksCPU     func() bool
+	maxHeldCount int
 
 	mutex        sync.Mutex
 	limit, count int
 	// maximum and minimum bound limit.
 	maximum, minimum int
 	// queue holds elements of type *waiter, oldest first. Each needs less memory than its connection.
-	queue list.List
+	queue         list.List
+	refusalBudget float64
 
 	windowStart                             time.Time
 	completedCount, sampledCount, slowCount int
@@ -58,10 +69,10 @@ type waiter struct {
 }
 
 func newLimiter(maximum int) *limiter {
-	return &limiter{limit: maximum, maximum: maximum, minimum: min(minConcurrentRequests, maximum)}
+	return &limiter{limit: maximum, maximum: maximum, minimum: min(minConcurrentRequests, maximum), refusalBudget: maxRefusalBudget}
 }
 
-// admitRequest waits for up to maxQueueDelay.
+// admitRequest waits for up to maxHoldDelay.
 func (l *limiter) admitRequest(hasBackoff bool) error {
 	w, err := l.enqueueRequest(time.Now(), hasBackoff)
 	if w == nil {
@@ -69,11 +80,16 @@ func (l *limiter) admitRequest(hasBackoff bool) error {
 	}
 	timeout := time.NewTimer(maxQueueDelay)
 	defer timeout.Stop()
-	select {
-	case <-w.admitted:
-		return nil
-	case now := <-timeout.C:
-		return l.expireWaiter(w, now)
+	for {
+		select {
+		case <-w.admitted:
+			return nil
+		case <-timeout.C:
+			if err := l.expireWaiter(w, time.Now()); err != nil {
+				return err
+			}
+			timeout.Reset(min(maxHoldDelay-time.Since(w.start), maxQueueDelay))
+		}
 	}
 }
 
@@ -86,26 +102,31 @@ func (l *limiter) enqueueRequest(now time.Time, hasBackoff bool) (*waiter, error
 		return nil, nil
 	}
 	// Under overload, a queue of this length drains in targetLatency.
-	if hasBackoff && l.queue.Len() >= l.limit {
-		return nil, l.newRefusal()
+	if hasBackoff && l.queue.Len() >= l.limit && l.mayRefuse() {
+		return nil, l.recordRefusal()
 	}
 	w := &waiter{start: now, admitted: make(chan struct{})}
 	w.element = l.queue.PushBack(w)
 	return w, nil
 }
 
-// expireWaiter refuses w, unless it has been admitted or can be now.
+// expireWaiter refuses w, unless it has been admitted, can be now, or has to keep waiting.
 func (l *limiter) expireWaiter(w *waiter, now time.Time) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.admitWaiters(now); w.element == nil {
+	if l.admitWaiters(now); w.element == nil || !l.mayRefuse() && now.Sub(w.start) < maxHoldDelay {
 		return nil
 	}
 	l.queue.Remove(w.element)
-	return l.newRefusal()
+	return l.recordRefusal()
 }
 
-func (l *limiter) newRefusal() error {
+func (l *limiter) mayRefuse() bool {
+	return l.refusalBudget >= 1 || l.queue.Len() >= l.maxHeldCount || !l.lacksCPU()
+}
+
+func (l *limiter) recordRefusal() error {
+	l.refusalBudget = max(l.refusalBudget-1, 0)
 	return rpc.Errorf(rpc.Overloaded, "the gateway is overloaded: %d such requests are in progress, and %d wait", l.countActiveRequests(), l.queue.Len())
 }
 
@@ -131,6 +152,7 @@ func (l *limiter) releaseRequest(start, end time.Time, isSmall bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.count--
+	l.refusalBudget = min(l.refusalBudget+refusalsPerCompletion, maxRefusalBudget)
 	if l.completedCount++; isSmall {
 		if l.sampledCount++; end.Sub(start) > targetLatency {
 			l.slowCount++

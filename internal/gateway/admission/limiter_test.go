@@ -17,7 +17,8 @@ type queueModel struct {
 	limiter *limiter
 	now     time.Time
 	starts  []time.Time
-	waiters []*waiter
+	// waiters have not reached maxQueueDelay, and heldWaiters were not refused then.
+	waiters, heldWaiters []*waiter
 	// A refusal takes refusalCost of a request's capacity, and its client retries after retryDelay, unless that is 0.
 	refusalCost, refusalDebt float64
 	retryDelay               time.Duration
@@ -41,12 +42,12 @@ func (m *queueModel) runLoad(duration time.Duration, arrivalRate, capacity int) 
 			m.starts = m.starts[1:]
 		}
 		for ; len(m.waiters) > 0 && m.now.Sub(m.waiters[0].start) >= maxQueueDelay; m.waiters = m.waiters[1:] {
-			if m.limiter.expireWaiter(m.waiters[0], m.now) != nil {
-				result.refusedCount++
-				if m.refusalDebt += m.refusalCost; m.retryDelay > 0 {
-					m.retryTimes = append(m.retryTimes, m.now.Add(m.retryDelay))
-				}
+			if !m.expireWaiter(m.waiters[0], &result) {
+				m.heldWaiters = append(m.heldWaiters, m.waiters[0])
 			}
+		}
+		for ; len(m.heldWaiters) > 0 && m.now.Sub(m.heldWaiters[0].start) >= maxHoldDelay; m.heldWaiters = m.heldWaiters[1:] {
+			m.expireWaiter(m.heldWaiters[0], &result)
 		}
 		arrivalCount := arrivalRate
 		for ; len(m.retryTimes) > 0 && !m.retryTimes[0].After(m.now); m.retryTimes = m.retryTimes[1:] {
@@ -64,8 +65,21 @@ func (m *queueModel) runLoad(duration time.Duration, arrivalRate, capacity int) 
 	return result
 }
 
+func (m *queueModel) expireWaiter(w *waiter, result *queueResult) (isRefused bool) {
+	if m.limiter.expireWaiter(w, m.now) == nil {
+		return false
+	}
+	result.refusedCount++
+	if m.refusalDebt += m.refusalCost; m.retryDelay > 0 {
+		m.retryTimes = append(m.retryTimes, m.now.Add(m.retryDelay))
+	}
+	return true
+}
+
 func newQueueModel() *queueModel {
-	return &queueModel{limiter: newLimiter(maxConcurrentRequests), now: time.Unix(0, 0)}
+	m := &queueModel{limiter: newLimiter(maxConcurrentRequests), now: time.Unix(0, 0)}
+	m.limiter.maxHeldCount, m.limiter.lacksCPU = maxConnectionCount/2, func() bool { return m.refusalCost > 0 }
+	return m
 }
 
 func TestLimiterKeepsGoodputAndBoundsLatencyPastCapacity(t *testing.T) {
@@ -97,6 +111,45 @@ func TestRetriesDoNotSustainAnOverload(t *testing.T) {
 	require.Positive(t, model.runLoad(5*time.Second, 3, 2).refusedCount)
 	model.runLoad(10*time.Second, 3, 4)
 	require.Equal(t, queueResult{completedCount: 3000, worstLatency: 25 * time.Millisecond}, model.runLoad(time.Second, 3, 4))
+}
+
+// The load takes 90% of the capacity, and a refusal costs a fifth of a write.
+func TestRetriesDoNotSustainAnOverloadNearCapacity(t *testing.T) {
+	model := newQueueModel()
+	model.refusalCost, model.retryDelay = 0.2, 25*time.Millisecond
+	model.runLoad(time.Second, 9, 10)
+	model.runLoad(5*time.Second, 9, 7)
+	model.runLoad(10*time.Second, 9, 10)
+	require.Zero(t, model.runLoad(time.Second, 9, 10).refusedCount)
+}
+
+// The backlog of 20,000 needs 5 s of the spare capacity. Refusing each request after 1 s would cost more than all of the capacity.
+func TestCostlyRefusalsDoNotSustainAnOverload(t *testing.T) {
+	model := newQueueModel()
+	model.refusalCost, model.retryDelay = 0.6, 25*time.Millisecond
+	model.runLoad(time.Second, 6, 10)
+	require.Greater(t, model.runLoad(2*time.Second, 20, 10).completedCount, 19_000)
+	model.runLoad(10*time.Second, 6, 10)
+	require.Equal(t, queueResult{completedCount: 6000, worstLatency: 25 * time.Millisecond}, model.runLoad(time.Second, 6, 10))
+}
+
+func TestRequestBeyondTheBudgetOfRefusalsIsHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := newLimiter(1), time.Now()
+		l.refusalBudget, l.maxHeldCount, l.lacksCPU = 1, 2, func() bool { return true }
+		require.NoError(t, l.admitRequest(true))
+		for _, expected := range []time.Duration{maxQueueDelay, maxQueueDelay + maxHoldDelay} {
+			require.Equal(t, rpc.Overloaded, rpc.GetCode(l.admitRequest(true)))
+			require.Equal(t, expected, time.Since(start))
+		}
+		time.AfterFunc(2*maxQueueDelay, func() { l.releaseRequest(start, time.Now(), true) })
+		require.NoError(t, l.admitRequest(true))
+
+		start = time.Now()
+		l.lacksCPU = func() bool { return time.Since(start) < 2*maxQueueDelay }
+		require.Equal(t, rpc.Overloaded, rpc.GetCode(l.admitRequest(true)))
+		require.Equal(t, 2*maxQueueDelay, time.Since(start))
+	})
 }
 
 func TestOrderOfWaitingRequests(t *testing.T) {
