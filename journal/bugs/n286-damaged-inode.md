@@ -13,5 +13,6 @@ A database that cannot be removed is renamed to `damaged-*`.
 
 **Still open.** If the inode is that of a directory or of `LOCK`, its name cannot be used again, and the kernel refuses to rename it. The node would have to abandon the parent directory with its intact
 files, which was not built: [N271](n271-disk-error-at-a-start-discarded-databases.md) came from such a decision.
+Renaming `consensus` would cover only its own entries, fails if it is a mount point, and would move the metadata to another disk if it is a link.
 
 **Test.** `TestDamagedInodesPreventNeitherOpenNorTruncate`, `TestDatabaseWithADamagedInodeIsReplacedByASnapshot`, and for the rest `TestDamagedDirectoryInodeKeepsTheReplicasFromStarting`.

@@ -21,4 +21,13 @@ The cancellation needs no message of its own. A suspended replica takes no envel
 **Still open** if the promoted replica's partner in its site did not answer, or had a failed disk, and too few others were reached to deny a quorum. Those that return then know nothing of the command, and nothing that they can reach does.
 A site whose two replicas are blocked or dead can also regain one by a rebuild, if the other three have a quorum.
 
+| Tried for the rest | Result |
+| --- | --- |
+| A replica that follows a leader with both sites refuses to be superseded (built) | The old group kept the later write, and the promoted replica read count 0 instead of 1 for as long as it ran. A loss became two groups that answer |
+| That, and the promoted replica yields (reasoned) | It answers until it hears the others. In the control group it has by then spread a map whose version the old group never reaches. A rollback would yield too, to a replica that had missed it |
+| A start voids a promotion that has never led (reasoned) | It covers a crash in the first moments, but neither a later one nor a cut, and the replica may have applied uncommitted entries |
+| Announce to the site's gateways and storage nodes (reasoned) | A deletion through the other site is confirmed without any of them |
+
+So the four replicas that return cannot be stopped, as in [K6](k6-forced-removal-of-a-running-site.md), and at the promoted node's return one of two histories has to go. The command needs `--accept-data-loss` or `--force` in this case.
+
 **Tests.** `TestInterruptedPromotionStopsTheSurvivors`, `TestSurvivorsResumeIfTheAnnouncedNodeWasNotPromoted`, and `TestKnownBugInterruptedPromotionSupersedesLaterWrites` for the rest.
