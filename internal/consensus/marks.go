@@ -153,6 +153,8 @@ func (r *replica) describeBlocker() (description string, isBehindMark bool) {
 			describeLoss(r.markHolder, r.markEntry)), true
 	case r.isIsolated && best == initialEntry && r.evaluateReplies() == probeInsufficient:
 		return "it is empty, and waits for every other member", false
+	case r.isAwaitingPreviousVoters():
+		return "a replica has installed a backup, and waits for a majority of the previous voters", false
 	case r.isAwaitingMarks():
 		return "it waits for a storage node to confirm that its disk is current", false
 	default:

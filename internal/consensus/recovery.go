@@ -182,7 +182,7 @@ func (r *replica) tickRecovery() {
 func (r *replica) sendProbeRequests() {
 	_, _, membership := r.recoveryProbe.summarize(r.buildProbeReply())
 	known := rpc.ConvertIDs[uint64](slices.Collect(maps.Keys(r.peers)))
-	for _, id := range slices.Concat(membership.Voters, r.group.getDesiredVoters(), known) {
+	for _, id := range slices.Concat(membership.Voters, r.membership.PreviousVoters, r.group.getDesiredVoters(), known) {
 		if rpc.NodeID(id) != r.self {
 			r.getPeer(rpc.NodeID(id)).getEnvelope().Probe = true
 		}
@@ -248,7 +248,7 @@ func (r *replica) receiveProbeReply(p *peer, reply *consensuspb.ProbeReply) {
 }
 
 func (r *replica) evaluateProbe() probeProgress {
-	if r.isAwaitingMarks() {
+	if r.isAwaitingMarks() || r.isAwaitingPreviousVoters() {
 		return probeInsufficient
 	}
 	progress := r.evaluateReplies()

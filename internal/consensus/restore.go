@@ -3,6 +3,9 @@ package consensus
 // Restoring a backup is a forced recovery whose promoted replica continues from another database. That database
 // is built beside the group's directory. It then becomes the first entry of a new epoch, with this replica as the only member.
 // A crash in between leaves the group stopped, as it was, and the restore can be repeated.
+//
+// A rollback replaces a group that still has a quorum, which would continue if this replica were cut off. So its probe
+// ends only once a majority of the previous voters has answered. Each has then left the earlier epoch for good.
 
 import (
 	"context"
@@ -144,7 +147,7 @@ func (g *Group) sealRestoredDatabase(request *consensuspb.InstallRequest) (term 
 	status := g.GetStatus()
 	term = chooseEpochTerm(max(request.HighestTerm, status.Term, status.MarkTerm, state.term), status.Voters, g.host.self.ID)
 	state.entryID, state.history = entryID{term: term, index: state.index + 1}, history{epoch: state.epoch}
-	state.membership = &consensuspb.Membership{Index: state.index, Voters: []uint64{uint64(g.host.self.ID)}}
+	state.membership = &consensuspb.Membership{Index: state.index, Voters: []uint64{uint64(g.host.self.ID)}, PreviousVoters: request.PreviousVoters}
 	batch := t.database.NewIndexedBatch()
 	defer batch.Close()
 	if prepare := g.config.PrepareBackup; prepare != nil {
@@ -156,6 +159,17 @@ func (g *Group) sealRestoredDatabase(request *consensuspb.InstallRequest) (term 
 		return 0, err
 	}
 	return term, t.database.flush()
+}
+
+// isAwaitingPreviousVoters reports whether the replica has installed a backup, and its probe has not shown that the earlier epoch has ended.
+func (r *replica) isAwaitingPreviousVoters() bool {
+	voters, joinedCount := r.membership.PreviousVoters, 0
+	for _, id := range rpc.ConvertIDs[rpc.NodeID](voters) {
+		if id == r.self || r.recoveryProbe[id] != nil {
+			joinedCount++
+		}
+	}
+	return r.isIsolated && r.isVoter(r.self) && len(voters) > 0 && 2*joinedCount <= len(voters)
 }
 
 // moveRestoredDatabase follows the reset of the stopped group's log. ResetGroup has kept its database, unless that was empty.

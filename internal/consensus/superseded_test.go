@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
+	"github.com/mobula-store/mobula/internal/rpc"
 )
 
 func (c *testCluster) inspectGroup(name string) Inspection {
@@ -152,7 +153,7 @@ func TestSupersededStateOutlastsAnUnannouncedPromotion(t *testing.T) {
 }
 
 // rollBack installs a copy of the node's own database as a backup. The replica must be suspended.
-func (c *testCluster) rollBack(name string) {
+func (c *testCluster) rollBack(name string, previousVoters ...string) {
 	const backupID = 1
 	node := c.nodes[name]
 	require.NoError(c.t, node.group.Load().store.view(0, func(database *pebble.DB) error {
@@ -161,7 +162,8 @@ func (c *testCluster) rollBack(name string) {
 		rows, _, err := readRows(snapshot, nil)
 		return errors.Join(err, node.group.Load().writeRestoredRows(&consensuspb.RestoreChunk{BackupId: backupID, Last: true}, rows))
 	}))
-	_, err := node.host.installBackup(c.t.Context(), 0, &consensuspb.InstallRequest{Group: uint32(testGroup), BackupId: backupID})
+	request := &consensuspb.InstallRequest{Group: uint32(testGroup), BackupId: backupID, PreviousVoters: rpc.ConvertIDs[uint64](computeIDs(previousVoters))}
+	_, err := node.host.installBackup(c.t.Context(), 0, request)
 	require.NoError(c.t, err)
 }
 

@@ -1412,8 +1412,10 @@ type Membership struct {
 	// In a joint configuration, incoming_voter replaces outgoing_voter, and voters has both. Otherwise they are 0. See joint.go.
 	IncomingVoter uint64 `protobuf:"varint,4,opt,name=incoming_voter,json=incomingVoter,proto3" json:"incoming_voter,omitempty"`
 	OutgoingVoter uint64 `protobuf:"varint,5,opt,name=outgoing_voter,json=outgoingVoter,proto3" json:"outgoing_voter,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// InstallRequest.previous_voters, until the first change after that installation. Version 4 ignores it.
+	PreviousVoters []uint64 `protobuf:"varint,6,rep,packed,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -1479,6 +1481,13 @@ func (x *Membership) GetOutgoingVoter() uint64 {
 		return x.OutgoingVoter
 	}
 	return 0
+}
+
+func (x *Membership) GetPreviousVoters() []uint64 {
+	if x != nil {
+		return x.PreviousVoters
+	}
+	return nil
 }
 
 // AppliedState is stored in a group's database by the batch that it describes.
@@ -2201,9 +2210,11 @@ type InstallRequest struct {
 	BackupId    uint64                 `protobuf:"fixed64,2,opt,name=backup_id,json=backupId,proto3" json:"backup_id,omitempty"`
 	HighestTerm uint64                 `protobuf:"varint,3,opt,name=highest_term,json=highestTerm,proto3" json:"highest_term,omitempty"`
 	// The argument of GroupConfig.PrepareBackup.
-	Amendment     []byte `protobuf:"bytes,4,opt,name=amendment,proto3" json:"amendment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Amendment []byte `protobuf:"bytes,4,opt,name=amendment,proto3" json:"amendment,omitempty"`
+	// The voters of a group that may still serve. The new epoch elects no leader before a majority of them has joined it.
+	PreviousVoters []uint64 `protobuf:"varint,5,rep,packed,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InstallRequest) Reset() {
@@ -2260,6 +2271,13 @@ func (x *InstallRequest) GetHighestTerm() uint64 {
 func (x *InstallRequest) GetAmendment() []byte {
 	if x != nil {
 		return x.Amendment
+	}
+	return nil
+}
+
+func (x *InstallRequest) GetPreviousVoters() []uint64 {
+	if x != nil {
+		return x.PreviousVoters
 	}
 	return nil
 }
@@ -2411,14 +2429,15 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x05marks\x18\x01 \x03(\v2\x16.mobula.consensus.MarkR\x05marks\"5\n" +
 	"\tStateHash\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xa4\x01\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\"\xcd\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\x04R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x03 \x03(\x04R\blearners\x12%\n" +
 	"\x0eincoming_voter\x18\x04 \x01(\x04R\rincomingVoter\x12%\n" +
-	"\x0eoutgoing_voter\x18\x05 \x01(\x04R\routgoingVoter\"\xa8\x02\n" +
+	"\x0eoutgoing_voter\x18\x05 \x01(\x04R\routgoingVoter\x12'\n" +
+	"\x0fprevious_voters\x18\x06 \x03(\x04R\x0epreviousVoters\"\xa8\x02\n" +
 	"\fAppliedState\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2476,12 +2495,13 @@ const file_internal_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\x12\x12\n" +
-	"\x04last\x18\x05 \x01(\bR\x04last\"\x84\x01\n" +
+	"\x04last\x18\x05 \x01(\bR\x04last\"\xad\x01\n" +
 	"\x0eInstallRequest\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x1b\n" +
 	"\tbackup_id\x18\x02 \x01(\x06R\bbackupId\x12!\n" +
 	"\fhighest_term\x18\x03 \x01(\x04R\vhighestTerm\x12\x1c\n" +
-	"\tamendment\x18\x04 \x01(\fR\tamendmentB?Z=github.com/mobula-store/mobula/internal/consensus/consensuspbb\x06proto3"
+	"\tamendment\x18\x04 \x01(\fR\tamendment\x12'\n" +
+	"\x0fprevious_voters\x18\x05 \x03(\x04R\x0epreviousVotersB?Z=github.com/mobula-store/mobula/internal/consensus/consensuspbb\x06proto3"
 
 var (
 	file_internal_consensus_consensuspb_consensus_proto_rawDescOnce sync.Once

@@ -404,6 +404,19 @@ func (r *restoration) needsAnnouncement(group consensus.GroupID) bool {
 	return !r.isRollback || group != cluster.ControlGroup && format.GetActive() < format.Version5
 }
 
+// listPreviousVoters returns consensuspb.InstallRequest.PreviousVoters. It is empty for a group without a leader
+// whose silent replicas the operator has declared lost.
+func (r *restoration) listPreviousVoters(group consensus.GroupID) []uint64 {
+	switch leader := r.FindLeader(group); {
+	case !r.isRollback || leader == nil && len(r.ListSilentHosts(group)) > 0:
+		return nil
+	case leader == nil:
+		return rpc.ConvertIDs[uint64](r.GetReplicas(group))
+	default:
+		return rpc.ConvertIDs[uint64](leader.Voters)
+	}
+}
+
 // replaceGroups starts a new epoch in each of groups, which v has suspended.
 func (s *Service) replaceGroups(ctx context.Context, r *restoration, v topology.View, groups []consensus.GroupID, backup *api.Backup,
 	amendment *clusterpb.BackupAmendment,
@@ -444,7 +457,7 @@ func (s *Service) replaceGroups(ctx context.Context, r *restoration, v topology.
 			if err != nil {
 				return err
 			}
-			request.HighestTerm = highestTerm
+			request.HighestTerm, request.PreviousVoters = highestTerm, r.listPreviousVoters(group)
 			_, err = consensus.InstallBackupMethod.Call(ctx, s.member.GetTransport(), target, request)
 			return err
 		})
