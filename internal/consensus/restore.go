@@ -29,6 +29,7 @@ const (
 
 var (
 	// RestoreChunkMethod takes the chunks of a group's backup in order. Chunk 0 starts again, and the latest may be resent.
+	// Chunk 0 of backup 0 only discards the received ones.
 	RestoreChunkMethod = rpc.NewMethod[consensuspb.RestoreChunk, rpc.Empty]("consensus.restoreChunk", rpc.Bulk)
 	// InstallBackupMethod is Host.PromoteReplica for a suspended replica whose node has received all chunks.
 	InstallBackupMethod = rpc.NewMethod[consensuspb.InstallRequest, rpc.Empty]("consensus.installBackup", rpc.Bulk)
@@ -87,7 +88,7 @@ func (g *Group) writeRestoredRows(chunk *consensuspb.RestoreChunk, rows []byte) 
 		return errStopped
 	case chunk.Number == 0:
 		restored := &store{group: g, fs: g.store.fs, directory: g.store.directory + restoredSuffix}
-		if err := errors.Join(t.closeLocked(), restored.fs.RemoveAll(restored.directory)); err != nil {
+		if err := errors.Join(t.closeLocked(), restored.fs.RemoveAll(restored.directory)); err != nil || chunk.BackupId == 0 {
 			return err
 		}
 		if t.database, err = restored.openDatabase(stateDirectory); err != nil {
@@ -113,11 +114,14 @@ func (h *Host) installBackup(ctx context.Context, _ rpc.NodeID, request *consens
 	if g == nil {
 		return nil, errStopped
 	}
-	term, err := g.sealRestoredDatabase(request)
+	// No chunk may replace the sealed database before the replica has stopped.
+	g.restoreTarget.mutex.Lock()
+	defer g.restoreTarget.mutex.Unlock()
+	term, err := g.sealRestoredDatabaseLocked(request)
 	if err != nil {
 		return nil, err
 	}
-	return &rpc.Empty{}, h.runOnLoop(ctx, func(done chan<- error) {
+	return &rpc.Empty{}, h.runOnLoop(context.WithoutCancel(ctx), func(done chan<- error) {
 		r := g.replica
 		if r.status.Failure != nil || h.loop.now >= r.suspensionDeadline {
 			done <- rpc.Errorf(rpc.NotReady, "node %s has no suspended replica of group %d", h.self.Name, request.Group)
@@ -131,11 +135,9 @@ func (h *Host) installBackup(ctx context.Context, _ rpc.NodeID, request *consens
 	})
 }
 
-// sealRestoredDatabase moves the complete database to a new epoch, closes it, and returns the epoch's first term.
-func (g *Group) sealRestoredDatabase(request *consensuspb.InstallRequest) (term uint64, err error) {
+// sealRestoredDatabaseLocked moves the complete database to a new epoch, closes it, and returns the epoch's first term.
+func (g *Group) sealRestoredDatabaseLocked(request *consensuspb.InstallRequest) (term uint64, err error) {
 	t := &g.restoreTarget
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
 	if !t.isComplete || t.backupID != request.BackupId {
 		return 0, rpc.Errorf(rpc.Conflict, "node %s has not received backup %x of group %d; repeat the restore", g.host.self.Name, request.BackupId, request.Group)
 	}

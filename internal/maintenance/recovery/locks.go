@@ -12,10 +12,13 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
+	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/metadata"
@@ -135,22 +138,63 @@ func (s *Service) planFenceRemoval(ctx context.Context, r *restoration, request 
 		}
 		if state, _ := s.objects.Metadata.GetRecoveryState(ctx, shardID); len(state.GetLockFences()) > 0 {
 			r.lockFences[shardID] = state.LockFences
-			topology.AppendFormatted(&r.plan.Actions, "end the interrupted rollback of %s; no rollback may be running",
+			topology.AppendFormatted(&r.plan.Actions, "end the interrupted rollback of %s",
 				topology.FormatGroup(group))
 			s.describeUndoneBuckets(ctx, r, request, shardID)
 		}
 	}
+	silentHosts, problems := r.findInstalledBackups(r.View)
+	r.plan.Problems = append(r.plan.Problems, problems...)
+	return silentHosts
+}
+
+// findInstalledBackups returns what keeps the fences of r from being removed in v.
+func (r *restoration) findInstalledBackups(v topology.View) (silentHosts, problems []string) {
 	for _, group := range r.ListGroups() {
 		if len(r.lockFences) == 0 || slices.Contains(r.groups, group) {
 			continue
 		}
-		names, hasSeveralEpochs := inspectEpochs(r.View, group)
+		names, hasSeveralEpochs := inspectEpochs(v, group)
 		if silentHosts = append(silentHosts, names...); hasSeveralEpochs {
-			topology.AppendFormatted(&r.plan.Problems, "a replica of %s has installed the backup, and is replacing the others; repeat the restore",
+			topology.AppendFormatted(&problems, "a replica of %s has installed the backup, and is replacing the others; repeat the restore",
 				topology.FormatGroup(group))
 		}
 	}
-	return silentHosts
+	return silentHosts, problems
+}
+
+// endRollback removes the fences of r. The rollback's gateway may only be paused, so the nodes first discard the backup that it could install.
+func (s *Service) endRollback(ctx context.Context, r *restoration, request *api.ChangeRequest) error {
+	if len(r.lockFences) == 0 {
+		return nil
+	}
+	var calls errgroup.Group
+	for _, group := range r.ListGroups() {
+		for _, replica := range r.ListReplicas(group) {
+			if replica.Failure != "" {
+				continue
+			}
+			calls.Go(func() error {
+				_, err := consensus.RestoreChunkMethod.Call(ctx, s.member.GetTransport(), replica.Node, &consensuspb.RestoreChunk{Group: uint32(group)})
+				return err
+			})
+		}
+	}
+	if err := calls.Wait(); err != nil {
+		return err
+	}
+	silentHosts, problems := r.findInstalledBackups(topology.ReadView(ctx, s.member, r.Map, nil))
+	if len(problems) > 0 || len(silentHosts) > 0 && !request.Force {
+		return rpc.Errorf(rpc.Conflict, "a replica may have installed the backup since the plan was made; repeat the restore")
+	}
+	for shardID, ids := range r.lockFences {
+		for _, id := range ids {
+			if err := s.removeLockFence(ctx, id, shardID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // inspectEpochs names the nodes that have shown neither the epoch of their replica of group nor that they have none. Such a node

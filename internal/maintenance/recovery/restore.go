@@ -55,15 +55,8 @@ func (s *Service) IsControlGroupLost(ctx context.Context) bool {
 func (s *Service) RestoreMetadata(ctx context.Context, request *api.ChangeRequest) (*api.ChangePlan, error) {
 	r := s.planRestore(ctx, request, nil)
 	return topology.FinishPlan(r.plan, request, func() error {
-		for shardID, ids := range r.lockFences {
-			for _, id := range ids {
-				if err := s.removeLockFence(ctx, id, shardID); err != nil {
-					return err
-				}
-			}
-		}
-		if len(r.groups) == 0 {
-			return nil
+		if err := s.endRollback(ctx, r, request); err != nil || len(r.groups) == 0 {
+			return err
 		}
 		return s.restoreGroups(ctx, r, nil)
 	})
