@@ -78,6 +78,7 @@ func (s *Sandbox) startRunner(ctx context.Context) (err error) {
 // prepareRunner returns a runner that has entered its root and its cgroup, and waits for its job.
 func (m *Manager) prepareRunner(directory string, root Root, hasTerminal bool) (*runnerHandle, error) {
 	h := &runnerHandle{requests: frameWriter{socket: -1}, mountSources: m.describeMountSources()}
+	m.updateSystemRecord(h.mountSources)
 	err := h.launch(&m.launcher, directory)
 	var descriptors []int
 	if err == nil && m.cgroups != nil {

@@ -24,6 +24,42 @@ const toolRecordName = "tool-directories"
 // fixedFilesRecordName is like toolRecordName, and has a digest of the files whose ctimes are fixed.
 const fixedFilesRecordName = "files-with-fixed-times"
 
+// remoteFilesRecordName is the same for the files whose ctimes come from another machine's clock.
+const remoteFilesRecordName = "remote-files"
+
+// systemRecordName is like toolRecordName, and has the ctimes of systemPatterns at the start of the last runner.
+// Its modification time is that of the last start of the node at which they differed.
+const systemRecordName = "system-image"
+
+// systemPatterns has files whose ctimes tell two images of a root file system apart. Tests replace it.
+var systemPatterns = append([]string{
+	"/usr/*", "/var/lib/dpkg/status", "/var/lib/rpm/rpmdb.sqlite", "/var/lib/rpm/Packages", "/lib/apk/db/installed",
+}, imagefile.HostPatterns...)
+
+// maxServerClockLag is how far the clock of a file server is taken to be behind at most.
+const maxServerClockLag = 15 * time.Minute
+
+// recordSystem notices a root file system that was replaced while the node was down, whose ctimes may precede the node's results.
+// While it runs, the ctimes themselves date a change.
+func (m *Manager) recordSystem(isStart bool) error {
+	var current []byte
+	for _, path := range expandPatterns(systemPatterns) {
+		var status syscall.Stat_t
+		if syscall.Lstat(path, &status) == nil {
+			current = fmt.Appendln(current, path, status.Ctim)
+		}
+	}
+	_, err := m.recordState(systemRecordName, current, true, isStart)
+	return err
+}
+
+// updateSystemRecord calls recordSystem if the result of describeMountSources has changed, as it does with most installations.
+func (m *Manager) updateSystemRecord(mountSources string) {
+	if m.recordedMountSources.Swap(mountSources) != mountSources {
+		_ = m.recordSystem(false) // An outdated record counts as a change at the next start.
+	}
+}
+
 // recordToolDirectories returns the modification time of toolRecordName.
 func (m *Manager) recordToolDirectories() (time.Time, error) {
 	var current []byte
@@ -32,18 +68,22 @@ func (m *Manager) recordToolDirectories() (time.Time, error) {
 		_ = syscall.Stat(directory, &status) // An absent directory is described by zeros.
 		current = fmt.Appendln(current, status.Ino, directory)
 	}
-	return m.recordState(toolRecordName, current, true) // No task has run on a new node.
+	return m.recordState(toolRecordName, current, true, true) // No task has run on a new node.
 }
 
 // recordState stores current in the file name, and returns when that last changed. With isInitial its creation is no change.
-func (m *Manager) recordState(name string, current []byte, isInitial bool) (time.Time, error) {
+// Without isChange, nothing is.
+func (m *Manager) recordState(name string, current []byte, isInitial, isChange bool) (time.Time, error) {
 	m.toolRecordMutex.Lock()
 	defer m.toolRecordMutex.Unlock()
 	path := filepath.Join(m.config.Directory, name)
 	if recorded, readErr := os.ReadFile(path); readErr != nil || !slices.Equal(recorded, current) {
+		earlier, _ := os.Stat(path)
 		err := os.WriteFile(path, current, 0o600)
 		if errors.Is(readErr, fs.ErrNotExist) && err == nil && isInitial {
 			err = os.Chtimes(path, time.Time{}, time.Unix(0, 0))
+		} else if earlier != nil && err == nil && !isChange {
+			err = os.Chtimes(path, time.Time{}, earlier.ModTime())
 		}
 		if err != nil {
 			return time.Time{}, err
@@ -62,11 +102,17 @@ func (m *Manager) FindHostChange() (lastChange time.Time, err error) {
 	if lastChange, err = m.recordToolDirectories(); err != nil {
 		return lastChange, err
 	}
+	system, err := os.Stat(filepath.Join(m.config.Directory, systemRecordName))
+	if err != nil {
+		return lastChange, err
+	}
+	lastChange = selectLaterTime(lastChange, system.ModTime())
 	roots := expandPatterns(imagefile.HostPatterns)
 	for _, directory := range m.config.ToolDirectories {
 		roots = append(roots, resolveHostPath(directory))
 	}
-	var fixedFiles []byte
+	var fixedFiles, remoteFiles []byte
+	var lastRemoteChange time.Time
 	for _, root := range roots {
 		var hiddenPaths []string
 		for _, path := range toAbsolutePaths(append([]string{m.config.Directory}, m.config.PrivatePaths...)) {
@@ -78,19 +124,28 @@ func (m *Manager) FindHostChange() (lastChange time.Time, err error) {
 		if err != nil {
 			return lastChange, err
 		}
-		if state.lastChange.After(lastChange) {
-			lastChange = state.lastChange
-		}
+		lastChange, lastRemoteChange = selectLaterTime(lastChange, state.lastChange), selectLaterTime(lastRemoteChange, state.lastRemoteChange)
 		if state.fixedFileSum != 0 {
 			fixedFiles = fmt.Appendln(fixedFiles, state.fixedFileSum, root)
 		}
+		if state.remoteFileSum != 0 {
+			remoteFiles = fmt.Appendln(remoteFiles, state.remoteFileSum, root)
+		}
 	}
 	// Such files may have changed at any time before the walk that first saw them as they are.
-	change, err := m.recordState(fixedFilesRecordName, fixedFiles, len(fixedFiles) == 0)
-	if change.After(lastChange) {
-		lastChange = change
+	fixedChange, fixedErr := m.recordState(fixedFilesRecordName, fixedFiles, len(fixedFiles) == 0, true)
+	remoteChange, remoteErr := m.recordState(remoteFilesRecordName, remoteFiles, len(remoteFiles) == 0, true)
+	if bound := lastRemoteChange.Add(maxServerClockLag); bound.Before(remoteChange) {
+		remoteChange = bound
 	}
-	return lastChange, err
+	return selectLaterTime(lastChange, selectLaterTime(fixedChange, remoteChange)), errors.Join(fixedErr, remoteErr)
+}
+
+func selectLaterTime(first, second time.Time) time.Time {
+	if second.After(first) {
+		return second
+	}
+	return first
 }
 
 func resolveHostPath(path string) string {
@@ -114,6 +169,9 @@ type treeState struct {
 	lastChange time.Time
 	// fixedFileSum covers the entries for which hasFixedTimes is true.
 	fixedFileSum uint64
+	// remoteFileSum and lastRemoteChange cover those for which hasRemoteTimes is.
+	remoteFileSum    uint64
+	lastRemoteChange time.Time
 }
 
 // treeScan is the latest walk of one tree. All callers that waited for it share it.
@@ -130,6 +188,17 @@ var hasFixedTimes = func(path string) bool {
 	return unix.Statfs(path, &status) == nil && slices.Contains(types, status.Type)
 }
 
+// hasRemoteTimes reports whether a server may set the ctimes of the file system of path. Tests replace it.
+var hasRemoteTimes = func(path string) bool {
+	const lustreMagic, gpfsMagic, beeGFSMagic = 0x0bd00bd0, 0x47504653, 0x19830326
+	var status unix.Statfs_t
+	types := []int64{
+		unix.NFS_SUPER_MAGIC, unix.CIFS_SUPER_MAGIC, unix.SMB2_SUPER_MAGIC, unix.CEPH_SUPER_MAGIC, unix.FUSE_SUPER_MAGIC,
+		unix.V9FS_MAGIC, unix.AFS_FS_MAGIC, unix.AFS_SUPER_MAGIC, lustreMagic, gpfsMagic, beeGFSMagic,
+	}
+	return unix.Statfs(path, &status) == nil && slices.Contains(types, status.Type)
+}
+
 // treeScans holds a *treeScan by its root and hidden paths.
 var treeScans sync.Map
 
@@ -142,7 +211,7 @@ func findTreeChange(root string, hiddenPaths []string, minStart time.Time) (stat
 	if scan.start.After(minStart) {
 		return scan.state, nil
 	}
-	start, isFixedByDevice := time.Now(), map[uint64]bool{}
+	start, isFixedByDevice, isRemoteByDevice := time.Now(), map[uint64]bool{}, map[uint64]bool{}
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		var info fs.FileInfo
 		if err == nil {
@@ -158,13 +227,17 @@ func findTreeChange(root string, hiddenPaths []string, minStart time.Time) (stat
 		}
 		status := info.Sys().(*syscall.Stat_t)
 		if _, isKnown := isFixedByDevice[status.Dev]; !isKnown && entry.Type() != fs.ModeSymlink {
-			isFixedByDevice[status.Dev] = hasFixedTimes(path)
+			isFixedByDevice[status.Dev], isRemoteByDevice[status.Dev] = hasFixedTimes(path), hasRemoteTimes(path)
 		}
-		if change := time.Unix(status.Ctim.Unix()); isFixedByDevice[status.Dev] {
+		switch change := time.Unix(status.Ctim.Unix()); {
+		case isFixedByDevice[status.Dev]:
 			description := fmt.Appendln(nil, path, status.Ino, status.Mode, status.Size, status.Mtim)
 			state.fixedFileSum = checksum.Update(state.fixedFileSum, description)
-		} else if change.After(state.lastChange) {
-			state.lastChange = change
+		case isRemoteByDevice[status.Dev]:
+			state.remoteFileSum = checksum.Update(state.remoteFileSum, fmt.Appendln(nil, path, status.Size, status.Ctim))
+			state.lastRemoteChange = selectLaterTime(state.lastRemoteChange, change)
+		default:
+			state.lastChange = selectLaterTime(state.lastChange, change)
 		}
 		return nil
 	})

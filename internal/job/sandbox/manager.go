@@ -67,6 +67,8 @@ type Manager struct {
 	spares          spareStock
 	runnerNumber    atomic.Uint64
 	toolRecordMutex sync.Mutex
+	// recordedMountSources is the argument of the last updateSystemRecord.
+	recordedMountSources atomic.Value
 	// pipeBudget has a unit for each running task that may enlarge its pipes.
 	pipeBudget *semaphore.Weighted
 	// usesMetacopy is set if the trial task could read a file of createMetacopy.
@@ -106,6 +108,7 @@ func NewManager(config Config) (*Manager, error) {
 		return nil, fmt.Errorf("prepare sandbox directory %s: %w", config.Directory, err)
 	}
 	_, _ = m.recordToolDirectories() // FindHostChange reports an error.
+	_ = m.recordSystem(true)         // Likewise.
 	var cgroupErr error
 	if !config.DisableCgroups {
 		m.cgroups, cgroupErr = newCgroupTree()
@@ -150,9 +153,9 @@ func (m *Manager) prepareDirectory() (err error) {
 		os.Chown(config.Directory, -1, gid), os.Chmod(config.Directory, mode))
 }
 
-// emptyDirectory removes everything but the images and the record of the tool directories.
+// emptyDirectory removes everything but the images and the records of the host's files.
 func (m *Manager) emptyDirectory() error {
-	return removeExcept(int(m.lock.Fd()), []string{imageDirectory, toolRecordName})
+	return removeExcept(int(m.lock.Fd()), []string{imageDirectory, toolRecordName, systemRecordName, fixedFilesRecordName, remoteFilesRecordName})
 }
 
 // lockDirectory takes an exclusive flock, which ends with the file or the process.
