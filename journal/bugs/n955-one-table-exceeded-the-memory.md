@@ -6,7 +6,7 @@
 
 **Cause.** A row's number is its key's rank, so the keys were sorted in a slice.
 
-**Fix.** An external merge sort. Runs of 32 MiB go to an unlinked file in the node's data directory, in compressed blocks of 256 keys with a checksum. Only each block's first key stays in memory.
+**Fix.** An external merge sort. Runs of 32 MiB go to an unlinked file in the node's data directory, in compressed blocks of about 8 KiB with a checksum. Only a separator for each block stays in memory.
 The index of a sheet's globs is in the same list, as sections with a numeric prefix. A gateway reserves the run, and a dry run's list of missing objects.
 A listing fails at once beyond 100 million tasks or 16 GiB of keys, and when the disk has less than 256 MiB left. One with a file is charged as a full run, so the scheduler's budget also bounds the number of files.
 
@@ -19,4 +19,7 @@ A listing fails at once beyond 100 million tasks or 16 GiB of keys, and when the
 **Cost.** None below 32 MiB. 10 million shuffled keys of 52 bytes, which count 801 MiB, took 28 s of CPU time on a busy machine, a peak of 142 MiB of memory, and files of 64 and 50 MiB.
 On real processes, a dry run, a job with `--each` and a sheet of 40 globs gave the right results over 100,000 keys of 900 bytes.
 
-**Tests.** `TestLargeKeyListStaysOutOfMemory`, `TestKeyListEqualsASortedSlice` and `TestGlobsWithOnePrefixTestOnlyTheirCandidates`.
+**N1091, the same for `--reuse` and `job retry`.** A model tester saw one reuse of 4 million results hold 1.7 GB. Those results now lie in the same kind of list, which moves to a file beyond 512 MiB, about a million results.
+A lookup took 5 µs of CPU time in memory, and 67 µs in a file, on a machine at a load average of 350. Blocks of 64 results took 89 µs. That cost is why the limit in memory is not lower.
+
+**Tests.** `TestReusableResultsBeyondTheirMemoryAreFoundInAFile`, `TestLargeKeyListStaysOutOfMemory`, `TestKeyListEqualsASortedSlice` and `TestGlobsWithOnePrefixTestOnlyTheirCandidates`.

@@ -17,7 +17,7 @@ type inputStream struct {
 	shard     int
 	scan      table.Scan
 	finished  rowKeySet
-	reusable  service.ReusableOutputs
+	reusable  *service.ReusableOutputs
 	pageStart time.Time
 	// listed has the tasks of the current page.
 	listed []*task
@@ -31,7 +31,7 @@ type encodedScan interface {
 // scanPages adds pages until the scheduler lacks memory or the scan ends.
 func (s *inputStream) scanPages(ctx context.Context) (hasMore bool, err error) {
 	defer func() { s.listed = nil }()
-	if scan, isEncoded := s.scan.(encodedScan); isEncoded && len(s.reusable) == 0 {
+	if scan, isEncoded := s.scan.(encodedScan); isEncoded && s.reusable.IsEmpty() {
 		return scan.ScanEncodedPages(ctx, s.addEncodedPage, s.addPage)
 	}
 	return s.scan.ScanPages(ctx, s.addPage)
@@ -50,7 +50,7 @@ func (s *inputStream) addEncodedPage(tasks []jobplan.EncodedTask) (continues boo
 
 func (s *inputStream) addPage(tasks []*jobpb.Task) (continues bool, err error) {
 	for _, task := range tasks {
-		if len(s.finished)+len(s.reusable) > 0 {
+		if len(s.finished) > 0 || !s.reusable.IsEmpty() {
 			rowKey := jobplan.GetRowKey(s.runner.initial.Plan, task)
 			if s.finished.hasKey(rowKey) {
 				continue

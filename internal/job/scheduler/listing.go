@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"sync/atomic"
@@ -58,6 +59,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 	if err != nil {
 		return err
 	}
+	defer reusable.Close()
 	defer r.memory.reusableSize.Add(-reusable.EstimateSize())
 	group, groupContext := errgroup.WithContext(ctx)
 	for shard, scan := range scans {
@@ -121,9 +123,9 @@ func (r *runner) countInputsAfterPause(ctx context.Context, scans []table.Scan) 
 }
 
 // loadReusableOutputs waits until the scheduler has memory for the results that the job may reuse, and charges them to the budget.
-func (r *runner) loadReusableOutputs(record *jobpb.Record, changes service.HostChanges) (reusable service.ReusableOutputs, err error) {
+func (r *runner) loadReusableOutputs(record *jobpb.Record, changes service.HostChanges) (reusable *service.ReusableOutputs, err error) {
 	load := func() (err error) {
-		reusable, err = service.ListReusableOutputs(r.ctx, r.objects.Metadata, record, changes)
+		reusable, err = service.ListReusableOutputs(r.ctx, r.objects, record, changes)
 		r.memory.reusableSize.Add(reusable.EstimateSize())
 		return err
 	}
@@ -143,7 +145,7 @@ func (r *runner) loadReusableOutputs(record *jobpb.Record, changes service.HostC
 		})
 		return reusable != nil || isCancelled, err
 	})
-	return reusable, err
+	return cmp.Or(reusable, &service.ReusableOutputs{}), err
 }
 
 // waitForMemory repeats tryLoad until that is done or fails. The job's status has reason meanwhile.

@@ -15,6 +15,7 @@ import (
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/job/publish"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
+	"github.com/mobula-store/mobula/internal/job/sortedlist"
 	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
@@ -167,7 +168,7 @@ func (r *runner) runStages() error {
 			isOmitted = nil
 			r.addReduceTasks(stage, finished, counts[stage-1], upstreamFailure)
 		}
-		if errors.Is(err, table.ErrUnusable) {
+		if errors.Is(err, table.ErrUnusable) || errors.Is(err, sortedlist.ErrNoRoom) {
 			return r.endJob(nil, err.Error())
 		}
 		if errors.Is(err, metadata.ErrNoSuchSnapshot) {

@@ -83,15 +83,15 @@ func TestReusedOutputIsReadWhereItsCopiesHaveMoved(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	f.putNumbers(1)
 	status, _ := f.runToEnd(f.newSpec(mapPhase(storedOutput), reducePhase("cat", 1)), api.JobSucceeded)
-	reusable, err := service.ListReusableOutputs(t.Context(), f.objects.Metadata, &jobpb.Record{Plan: f.getRecord(status.ID).Plan, RetryOfId: status.ID}, nil)
+	reusable, err := service.ListReusableOutputs(t.Context(), f.objects, &jobpb.Record{Plan: f.getRecord(status.ID).Plan, RetryOfId: status.ID}, nil)
 	require.NoError(t, err)
-	var reused jobpb.ReusedOutput
-	require.NoError(t, reused.UnmarshalVT(reusable[jobplan.ComputeTaskKey(f.getURL("in/000"), 0)]))
+	reused, err := reusable.FindOutput(jobplan.ComputeTaskKey(f.getURL("in/000"), 0))
+	require.NoError(t, err)
 	for _, stored := range reused.Blob.Copies {
 		stored.Node++
 	}
 	var output strings.Builder
-	require.NoError(t, service.CopyReusedOutput(t.Context(), f.objects, &reused, &output))
+	require.NoError(t, service.CopyReusedOutput(t.Context(), f.objects, reused, &output))
 	require.Equal(t, f.readOutputs(status.ID), output.String())
 }
 

@@ -3,6 +3,7 @@ package service
 import (
 	"context"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job/publish"
 	jobresult "github.com/mobula-store/mobula/internal/job/result"
 	"github.com/mobula-store/mobula/internal/job/shuffle"
+	"github.com/mobula-store/mobula/internal/job/sortedlist"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -86,45 +88,74 @@ type HostChanges map[string]int64
 
 var errHostChanged = errors.New("a node's files have changed since one of its results")
 
-// ReusableOutputs holds the results that a job may take over, by jobplan.GetReuseKey, each as an encoded jobpb.ReusedOutput.
-type ReusableOutputs map[string][]byte
+// maxReusableRunSize is the memory beyond which a job's reusable results move to a file.
+const maxReusableRunSize = 512 << 20
+
+// ReusableOutputs holds the results that a job may take over. Each entry is the result of formatReusePrefix, the number
+// of its job among those that were loaded, and an encoded jobpb.ReusedOutput. The zero value is empty.
+type ReusableOutputs struct {
+	entries  *sortedlist.List
+	jobCount byte
+}
+
+// formatReusePrefix returns what starts only the entries with this jobplan.GetReuseKey.
+func formatReusePrefix(key string) []byte {
+	return append(binary.AppendUvarint(nil, uint64(len(key))), key...)
+}
+
+// IsEmpty reports whether Attach finds nothing.
+func (r *ReusableOutputs) IsEmpty() bool { return r.entries == nil || r.entries.CountKeys() == 0 }
 
 // EstimateSize returns the bytes of memory that r occupies.
-func (r ReusableOutputs) EstimateSize() (size int64) {
-	const entrySize = 80
-	for rowKey, encoded := range r {
-		size += int64(entrySize + len(rowKey) + len(encoded))
+func (r *ReusableOutputs) EstimateSize() int64 {
+	if r.entries == nil {
+		return 0
 	}
-	return size
+	return r.entries.EstimateSize()
+}
+
+// Close follows the last Attach.
+func (r *ReusableOutputs) Close() {
+	if r.entries != nil {
+		r.entries.Close()
+	}
 }
 
 // ListReusableOutputs returns the results with an intact stdout of the jobs that record reuses and retries. Nodes check their files.
 // It returns none if a node's files have changed since it made one of them.
 func ListReusableOutputs(
-	ctx context.Context, records *metadata.Client, record *jobpb.Record, changes HostChanges,
-) (ReusableOutputs, error) {
-	reusable := ReusableOutputs{}
+	ctx context.Context, objects *object.Service, record *jobpb.Record, changes HostChanges,
+) (*ReusableOutputs, error) {
+	reusable := &ReusableOutputs{entries: sortedlist.New(objects.TemporaryDirectory, maxReusableRunSize)}
+	err := reusable.addJobs(ctx, objects.Metadata, record, changes)
+	if err == nil {
+		return reusable, nil
+	}
+	if reusable.Close(); errors.Is(err, errHostChanged) {
+		err = nil
+	}
+	return &ReusableOutputs{}, err
+}
+
+func (r *ReusableOutputs) addJobs(ctx context.Context, records *metadata.Client, record *jobpb.Record, changes HostChanges) error {
 	for _, id := range []string{record.Plan.ReusedJobId, record.RetryOfId} {
 		if id == "" {
 			continue
 		}
 		previous, err := job.GetRecord(ctx, records, id)
-		if err == nil && !previous.Removed && canReuseResults(previous.Plan, record.Plan) {
+		if r.jobCount++; err == nil && !previous.Removed && canReuseResults(previous.Plan, record.Plan) {
 			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error {
-				return reusable.addRows(previous, rows, changes)
+				return r.addRows(previous, rows, changes)
 			})
 		}
-		if errors.Is(err, errHostChanged) {
-			return ReusableOutputs{}, nil
-		}
 		if err != nil && !errors.Is(err, metadata.ErrNoSuchJob) {
-			return nil, err
+			return err
 		}
 	}
-	return reusable, nil
+	return r.entries.SortKeys(ctx)
 }
 
-func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult, changes HostChanges) error {
+func (r *ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskResult, changes HostChanges) error {
 	plan := record.Plan
 	for _, row := range rows {
 		if row.Output == nil {
@@ -150,21 +181,34 @@ func (r ReusableOutputs) addRows(record *jobpb.Record, rows []*metadatapb.TaskRe
 			source := publish.GetFileLocation(plan, 0, row.Task, file)
 			reused.FileBucket, reused.FileKeys = source.Bucket, append(reused.FileKeys, source.Key)
 		}
-		if r[key], err = reused.MarshalVT(); err != nil {
+		encoded, err := reused.MarshalVT()
+		if err == nil {
+			err = r.entries.AddKey(string(append(formatReusePrefix(key), r.jobCount)) + string(encoded))
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// Attach sets task.Reused if there is a result for the same versions.
-func (r ReusableOutputs) Attach(rowKey []byte, task *jobpb.Task) error {
-	encoded := r[jobplan.GetReuseKey(rowKey, task.Row)]
-	if encoded == nil || task.Failure != nil {
-		return nil
+// FindOutput returns the result with this jobplan.GetReuseKey, or nil. That of a retried job replaces a reused one's.
+func (r *ReusableOutputs) FindOutput(key string) (*jobpb.ReusedOutput, error) {
+	prefix, last := string(formatReusePrefix(key)), ""
+	if err := r.entries.ScanPrefix(prefix, func(entry string) bool { last = entry; return true }); err != nil || last == "" {
+		return nil, err
 	}
 	reused := &jobpb.ReusedOutput{}
-	if err := reused.UnmarshalVT(encoded); err != nil {
+	return reused, reused.UnmarshalVT([]byte(last[len(prefix)+1:]))
+}
+
+// Attach sets task.Reused if there is a result for the same versions.
+func (r *ReusableOutputs) Attach(rowKey []byte, task *jobpb.Task) error {
+	if r.IsEmpty() || task.Failure != nil {
+		return nil
+	}
+	reused, err := r.FindOutput(jobplan.GetReuseKey(rowKey, task.Row))
+	if reused == nil || err != nil {
 		return err
 	}
 	if reused.Result.InputFingerprint == jobplan.ComputeInputFingerprint(task) {

@@ -25,6 +25,7 @@ import (
 	"github.com/mobula-store/mobula/internal/job"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/sortedlist"
 	"github.com/mobula-store/mobula/internal/job/table"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/object"
@@ -338,7 +339,7 @@ func (s *Service) describeInputs(ctx context.Context, plan *jobpb.Plan, unstored
 		}
 		return job.ReserveMemory(ctx, missingSize, false)
 	})
-	if errors.Is(err, table.ErrUnusable) {
+	if errors.Is(err, table.ErrUnusable) || errors.Is(err, sortedlist.ErrNoRoom) {
 		return nil, rpc.Errorf(rpc.Invalid, "%v", err)
 	}
 	description.Missing = append(description.Missing, slices.Sorted(maps.Keys(isMissing))...)

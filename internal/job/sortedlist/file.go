@@ -1,4 +1,4 @@
-package table
+package sortedlist
 
 import (
 	"encoding/binary"
@@ -17,9 +17,12 @@ const (
 	// A keyFile leaves minFreeSize bytes to the node's other roles, and checks that after each spaceCheckInterval bytes.
 	minFreeSize        = 256 << 20
 	spaceCheckInterval = 16 << 20
+	// A block is read as a whole. It ends at minBlockSize bytes and blockSizeRatio times its separator, which bounds the memory of the blocks.
+	minBlockSize   = 8 << 10
+	blockSizeRatio = 128
 )
 
-// keyFile is a temporary file without a name, which the first appendBlock creates. A crash leaves nothing of it.
+// keyFile is a temporary file without a name, which the first appendBytes creates. A crash leaves nothing of it.
 type keyFile struct {
 	directory         string
 	file              *os.File
@@ -28,23 +31,49 @@ type keyFile struct {
 
 // keyBlock locates compressed keys, each of which follows its length.
 type keyBlock struct {
-	firstKey     string
+	// separator is the shortest start of the block's first key that no earlier key exceeds. That key has firstIndex in its run.
+	separator    string
+	firstIndex   int
 	offset, size int64
 	checksum     uint64
 }
 
-// appendBlock writes keys, and appends their block to blocks.
-func (f *keyFile) appendBlock(blocks []keyBlock, keys []string) ([]keyBlock, error) {
-	var encoded []byte
-	for _, key := range keys {
-		encoded = append(binary.BigEndian.AppendUint16(encoded, uint16(len(key))), key...)
+// runWriter appends sorted keys to a file. It does nothing after an error.
+type runWriter struct {
+	file    *keyFile
+	blocks  []keyBlock
+	count   int
+	lastKey string
+	// block and encoded have the keys that have not been written.
+	block   keyBlock
+	encoded []byte
+	err     error
+}
+
+func (w *runWriter) addKey(key string) {
+	if len(w.encoded) == 0 {
+		size := 0
+		for size < len(key) && key[:size] < w.lastKey {
+			size++
+		}
+		w.block = keyBlock{separator: strings.Clone(key[:size]), firstIndex: w.count}
 	}
-	compressed := s2.Encode(nil, encoded)
-	block := keyBlock{strings.Clone(keys[0]), f.size, int64(len(compressed)), checksum.Update(0, compressed)}
-	if err := f.appendBytes(compressed); err != nil {
-		return nil, fmt.Errorf("%w: cannot sort the keys of its inputs in a temporary file: %w", ErrUnusable, err)
+	w.encoded, w.count, w.lastKey = append(binary.BigEndian.AppendUint32(w.encoded, uint32(len(key))), key...), w.count+1, key
+	if len(w.encoded) >= max(minBlockSize, blockSizeRatio*len(w.block.separator)) {
+		w.writeBlock()
 	}
-	return append(blocks, block), nil
+}
+
+func (w *runWriter) writeBlock() {
+	if len(w.encoded) > 0 && w.err == nil {
+		compressed := s2.Encode(nil, w.encoded)
+		w.block.offset, w.block.size, w.block.checksum = w.file.size, int64(len(compressed)), checksum.Update(0, compressed)
+		if err := w.file.appendBytes(compressed); err != nil {
+			w.err = fmt.Errorf("%w for the disk on which its inputs are sorted: %w", ErrNoRoom, err)
+		}
+		w.blocks = append(w.blocks, w.block)
+	}
+	w.encoded = w.encoded[:0]
 }
 
 func (f *keyFile) appendBytes(data []byte) (err error) {
@@ -79,10 +108,10 @@ func (f *keyFile) readBlock(block keyBlock) ([]string, error) {
 		return nil, errors.New("the temporary file with the keys of the job's inputs fails its checksum")
 	}
 	encoded, err := s2.Decode(nil, compressed)
-	keys, text := make([]string, 0, blockKeyCount), string(encoded)
+	keys, text := make([]string, 0, blockSizeRatio), string(encoded)
 	for start := 0; start < len(text); {
-		end := start + 2 + int(binary.BigEndian.Uint16(encoded[start:]))
-		keys, start = append(keys, text[start+2:end]), end
+		end := start + 4 + int(binary.BigEndian.Uint32(encoded[start:]))
+		keys, start = append(keys, text[start+4:end]), end
 	}
 	return keys, err
 }

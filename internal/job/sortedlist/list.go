@@ -1,11 +1,11 @@
-package table
-
-// A listing may have 100 million keys. Beyond maxRunSize they are sorted in a temporary file.
-// See journal/bugs/n955-one-table-exceeded-the-memory.md.
+// Package sortedlist sorts more keys than fit in memory, in a temporary file. See journal/bugs/n955-one-table-exceeded-the-memory.md.
+package sortedlist
 
 import (
+	"cmp"
 	"container/heap"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -15,16 +15,18 @@ import (
 const (
 	// keyOverheadSize is the memory of a key besides its bytes.
 	keyOverheadSize = 32
-	// maxRunSize bounds the memory of the keys that are not in the file, and maxListSize the same measure of all keys.
-	maxRunSize  = 32 << 20
+	// maxListSize bounds the sum of that and of the keys' bytes.
 	maxListSize = 16 << 30
-	// blockKeyCount keys are written and read together.
-	blockKeyCount = 256
+	// A merge looks for an error after each checkInterval keys.
+	checkInterval = 1024
 )
 
-// keyList collects keys, and after sortKeys serves them in order to concurrent readers.
-type keyList struct {
-	// keys has those that are not in file. After sortKeys, either it or runs is empty, and there is at most one run.
+// ErrNoRoom means that the list exceeds its limit, or that the disk does not take it.
+var ErrNoRoom = errors.New("the job is too large")
+
+// List collects keys, and after SortKeys serves them in order to concurrent readers.
+type List struct {
+	// keys has those that are not in file. After SortKeys, either it or runs is empty, and there is at most one run.
 	keys []string
 	runs [][]keyBlock
 	file keyFile
@@ -34,39 +36,48 @@ type keyList struct {
 	count             int
 }
 
-func newKeyList(directory string) *keyList {
-	return &keyList{file: keyFile{directory: directory}, runLimit: maxRunSize}
+// New returns a list that moves to a file in directory once its keys take more than runLimit bytes of memory.
+func New(directory string, runLimit int64) *List {
+	return &List{file: keyFile{directory: directory}, runLimit: runLimit}
 }
 
-func (l *keyList) addKey(key string) error {
+// CountKeys returns the number of added keys.
+func (l *List) CountKeys() int { return l.count }
+
+// GetTotalSize returns the memory that all keys would take.
+func (l *List) GetTotalSize() int64 { return l.totalSize }
+
+// Close follows the last other call.
+func (l *List) Close() { l.file.closeFile() }
+
+// AddKey may fail with ErrNoRoom, as may SortKeys.
+func (l *List) AddKey(key string) error {
 	size := int64(len(key)) + keyOverheadSize
 	l.keys, l.runSize, l.totalSize, l.count = append(l.keys, key), l.runSize+size, l.totalSize+size, l.count+1
 	switch {
 	case l.totalSize > maxListSize:
-		return fmt.Errorf("%w: the keys of its inputs exceed the limit of %d GiB; split the job", ErrUnusable, maxListSize>>30)
+		return fmt.Errorf("%w: its inputs' keys, or the results that it reuses, exceed the limit of %d GiB; split the job", ErrNoRoom, maxListSize>>30)
 	case l.runSize > l.runLimit:
 		return l.writeRun()
 	}
 	return nil
 }
 
-func (l *keyList) writeRun() (err error) {
+func (l *List) writeRun() error {
 	slices.Sort(l.keys)
-	var run []keyBlock
-	for keys := range slices.Chunk(l.keys, blockKeyCount) {
-		if run, err = l.file.appendBlock(run, keys); err != nil {
-			return err
-		}
+	writer := runWriter{file: &l.file}
+	for _, key := range l.keys {
+		writer.addKey(key)
 	}
-	if len(run) > 0 {
-		l.runs = append(l.runs, run)
+	if writer.writeBlock(); len(writer.blocks) > 0 {
+		l.runs = append(l.runs, writer.blocks)
 	}
 	l.keys, l.runSize = nil, 0
-	return nil
+	return writer.err
 }
 
-// sortKeys follows the last addKey.
-func (l *keyList) sortKeys(ctx context.Context) (err error) {
+// SortKeys follows the last AddKey.
+func (l *List) SortKeys(ctx context.Context) (err error) {
 	if len(l.runs) == 0 {
 		slices.Sort(l.keys)
 		return nil
@@ -85,57 +96,56 @@ func (l *keyList) sortKeys(ctx context.Context) (err error) {
 		}
 	}
 	heap.Init(&cursors)
-	var merged []keyBlock
-	for keys := make([]string, 0, blockKeyCount); len(cursors) > 0 && err == nil; keys = keys[:0] {
-		for len(cursors) > 0 && len(keys) < blockKeyCount && err == nil {
-			keys = append(keys, cursors[0].keys[0])
-			err = cursors.removeSmallestKey(&source)
-		}
-		if err == nil {
-			merged, err = l.file.appendBlock(merged, keys)
-		}
-		if err == nil {
-			err = context.Cause(ctx)
+	writer := runWriter{file: &l.file}
+	for count := 0; len(cursors) > 0 && err == nil; count++ {
+		writer.addKey(cursors[0].keys[0])
+		if err = cursors.removeSmallestKey(&source); err == nil && count%checkInterval == 0 {
+			err = cmp.Or(writer.err, context.Cause(ctx))
 		}
 	}
-	l.runs = [][]keyBlock{merged}
-	return err
+	writer.writeBlock()
+	l.runs = [][]keyBlock{writer.blocks}
+	return cmp.Or(err, writer.err)
 }
 
-// scanKeys visits the keys from index start on, until visit returns false. A key shares its memory with its block.
-func (l *keyList) scanKeys(start int, visit func(key string) bool) error {
+// ScanKeys visits the keys from index start on, until visit returns false. A key shares its memory with its block.
+func (l *List) ScanKeys(start int, visit func(key string) bool) error {
 	isLast := func(key string) bool { return !visit(key) }
 	if len(l.runs) == 0 {
 		_ = slices.ContainsFunc(l.keys[start:], isLast)
 		return nil
 	}
-	for ; start < l.count; start += blockKeyCount - start%blockKeyCount {
-		keys, err := l.file.readBlock(l.runs[0][start/blockKeyCount])
-		if err != nil || slices.ContainsFunc(keys[start%blockKeyCount:], isLast) {
+	for _, block := range l.runs[0][l.findBlock(func(block keyBlock) bool { return block.firstIndex > start }):] {
+		keys, err := l.file.readBlock(block)
+		if err != nil || slices.ContainsFunc(keys[max(0, start-block.firstIndex):], isLast) {
 			return err
 		}
 	}
 	return nil
 }
 
-// scanPrefix is scanKeys for the keys that start with prefix.
-func (l *keyList) scanPrefix(prefix string, visit func(key string) bool) error {
-	start, _ := slices.BinarySearch(l.keys, prefix)
-	if len(l.runs) > 0 {
-		blocks := l.runs[0]
-		start = blockKeyCount * max(0, sort.Search(len(blocks), func(index int) bool { return blocks[index].firstKey >= prefix })-1)
-	}
-	return l.scanKeys(start, func(key string) bool { return key < prefix || strings.HasPrefix(key, prefix) && visit(key) })
+// findBlock returns the index of the last block for which isLater is false, or 0.
+func (l *List) findBlock(isLater func(keyBlock) bool) int {
+	return max(0, sort.Search(len(l.runs[0]), func(index int) bool { return isLater(l.runs[0][index]) })-1)
 }
 
-// estimateSize returns the memory of a sorted list. One with a file counts as a full run too, so that a budget bounds the number of files.
-func (l *keyList) estimateSize() int64 {
+// ScanPrefix is ScanKeys for the keys that start with prefix.
+func (l *List) ScanPrefix(prefix string, visit func(key string) bool) error {
+	start, _ := slices.BinarySearch(l.keys, prefix)
+	if len(l.runs) > 0 {
+		start = l.runs[0][l.findBlock(func(block keyBlock) bool { return block.separator >= prefix })].firstIndex
+	}
+	return l.ScanKeys(start, func(key string) bool { return key < prefix || strings.HasPrefix(key, prefix) && visit(key) })
+}
+
+// EstimateSize returns the memory of a sorted list. One with a file counts as a full run too, so that a budget bounds the number of files.
+func (l *List) EstimateSize() int64 {
 	if len(l.runs) == 0 {
 		return l.runSize
 	}
 	size := l.runLimit
 	for _, block := range l.runs[0] {
-		size += int64(len(block.firstKey)) + 2*keyOverheadSize
+		size += int64(len(block.separator)) + 2*keyOverheadSize
 	}
 	return size
 }

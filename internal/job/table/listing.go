@@ -16,8 +16,11 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata"
 )
 
-// SmallListingSize is the memory that a listing takes without a reservation.
-const SmallListingSize = 1 << 20
+const (
+	// SmallListingSize is the memory that a listing takes without a reservation. One beyond maxRunSize moves to a file.
+	SmallListingSize = 1 << 20
+	maxRunSize       = 32 << 20
+)
 
 // ErrListingTooLarge means that a table's listing exceeds the argument of OpenSource.
 var ErrListingTooLarge = errors.New("the listing of the inputs exceeds its memory limit")
@@ -39,17 +42,17 @@ func (s *tableSource) listSnapshot(ctx context.Context) error {
 		defer mutex.Unlock()
 		s.hiddenCount += page.HiddenCount
 		for _, key := range keys {
-			if err := s.listed.addKey(key); err != nil {
+			if err := s.listed.AddKey(key); err != nil {
 				return err
 			}
 		}
-		switch taskCount := s.listed.count * s.combinationCount; {
+		switch taskCount := s.listed.CountKeys() * s.combinationCount; {
 		case !s.hasSheet() && taskCount > maxTaskCount:
 			return fmt.Errorf("%w: %w", ErrUnusable, newTaskCountError(int64(taskCount)))
-		case s.maxListedSize > 0 && s.listed.totalSize > s.maxListedSize:
+		case s.maxListedSize > 0 && s.listed.GetTotalSize() > s.maxListedSize:
 			return ErrListingTooLarge
-		case min(s.listed.totalSize, maxRunSize) > reservedSize:
-			reservedSize = 2 * min(s.listed.totalSize, maxRunSize)
+		case min(s.listed.GetTotalSize(), maxRunSize) > reservedSize:
+			reservedSize = 2 * min(s.listed.GetTotalSize(), maxRunSize)
 			return job.ReserveMemory(ctx, reservedSize, false)
 		}
 		return nil
@@ -62,7 +65,7 @@ func (s *tableSource) listSnapshot(ctx context.Context) error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	return s.listed.sortKeys(ctx)
+	return s.listed.SortKeys(ctx)
 }
 
 // indexGlobs gives a section of listed to the globs that share their prefix with many others, each of which would test all its keys.
@@ -115,9 +118,9 @@ func (s *tableSource) appendCandidates(entries []string, name, key string) []str
 func (s *tableSource) scanCandidates(bucketName string, selection glob.Selection, visit func(key string) bool) error {
 	prefix := jobplan.AppendInputName([]byte(s.sectionByGlob[selection.Glob]), jobplan.Location{Bucket: bucketName, Key: selection.Prefix})
 	keyOffset := len(prefix) - len(selection.Prefix)
-	return s.listed.scanPrefix(string(prefix), func(entry string) bool { return visit(entry[keyOffset:]) })
+	return s.listed.ScanPrefix(string(prefix), func(entry string) bool { return visit(entry[keyOffset:]) })
 }
 
-func (s *tableSource) EstimateSize() int64 { return s.listed.estimateSize() }
+func (s *tableSource) EstimateSize() int64 { return s.listed.EstimateSize() }
 
-func (s *tableSource) Close() { s.listed.file.closeFile() }
+func (s *tableSource) Close() { s.listed.Close() }

@@ -9,6 +9,7 @@ import (
 	"github.com/mobula-store/mobula/internal/glob"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/sortedlist"
 	"github.com/mobula-store/mobula/internal/job/table/tablepb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -37,7 +38,7 @@ type tableSource struct {
 	numberWidth                 int
 	// listed has the sorted row keys of a scan of the snapshot. They are the rows of a job without a sheet.
 	// With one they have no position, and are the candidates for its prefixes and globs.
-	listed *keyList
+	listed *sortedlist.List
 	// literals and sectionByGlob lead some globs to fewer candidates.
 	literals      *glob.LiteralIndex
 	sectionByGlob map[string]string
@@ -72,7 +73,7 @@ func openTable(ctx context.Context, objects *object.Service, plan *jobpb.Plan, m
 
 // load reads the header, and lists the snapshot if the rows depend on it. Close follows its success.
 func (s *tableSource) load(ctx context.Context) (err error) {
-	s.listed = newKeyList(s.objects.TemporaryDirectory)
+	s.listed = sortedlist.New(s.objects.TemporaryDirectory, maxRunSize)
 	defer func() {
 		if err != nil {
 			s.Close()
@@ -91,7 +92,7 @@ func (s *tableSource) load(ctx context.Context) (err error) {
 		}
 	}
 	if !s.hasSheet() {
-		s.header.RowCount = uint32(s.listed.count)
+		s.header.RowCount = uint32(s.listed.CountKeys())
 	}
 	if s.taskCount = int(s.header.RowCount) * s.combinationCount; s.taskCount > maxTaskCount {
 		return fmt.Errorf("%w: %w", ErrUnusable, newTaskCountError(int64(s.taskCount)))
@@ -191,7 +192,7 @@ func (s *tableSource) buildTask(row *jobpb.Task, number int) *jobpb.Task {
 // buildInputRows returns the listed inputs from firstRow up to endRow.
 func (s *tableSource) buildInputRows(ctx context.Context, firstRow, endRow int) ([]*jobpb.Task, error) {
 	var keys []*metadatapb.NamedKey
-	err := s.listed.scanKeys(firstRow, func(rowKey string) bool {
+	err := s.listed.ScanKeys(firstRow, func(rowKey string) bool {
 		input := jobplan.ParseInputRowKey([]byte(rowKey))
 		keys = append(keys, jobplan.NewNamedKey(s.plan, jobplan.FindBucketID(s.plan, input.Bucket), input.Key))
 		return len(keys) < endRow-firstRow
