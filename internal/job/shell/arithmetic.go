@@ -63,8 +63,10 @@ func (b *scriptBuilder) addArithmetic(stage *syntax.Stmt, at position, addConten
 func (b *scriptBuilder) replaceLet(stage *syntax.Stmt, siteArguments string) {
 	if call, isCall := stage.Cmd.(*syntax.CallExpr); isCall {
 		b.insert(call.Args[0].Pos().Offset(), "_mb_let"+siteArguments+`"$#" "$@" `)
-		for _, name := range call.Args[:len(call.Args)-len(b.listBuiltinWords(call))+1] {
-			b.wrap(name.Pos().Offset(), name.End().Offset(), "${_mb_unset+", "}", func() {})
+		for _, name := range call.Args {
+			if b.wrap(name.Pos().Offset(), name.End().Offset(), "${_mb_unset+", "}", func() {}); name.Lit() != "builtin" && name.Lit() != "command" {
+				break
+			}
 		}
 		return
 	}

@@ -121,5 +121,5 @@ func (b *scriptBuilder) isPredicate(statement *syntax.Stmt) bool {
 		statement = inner
 	}
 	plan := b.planStage(statement)
-	return plan.kind == searchStage || plan.kind == predicateStage || plan.kind == checkStage || plan.functionBit != 0
+	return plan.kind == searchStage || plan.kind == predicateStage || plan.kind == checkStage || plan.functionBit != 0 || plan.mayHideArithmeticError
 }

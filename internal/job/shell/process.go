@@ -3,6 +3,7 @@ package shell
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 )
@@ -33,6 +34,15 @@ type Process struct {
 	// lastSIGPIPE is that of the last child that has ended with the status of SIGPIPE.
 	lastSIGPIPE *sigpipeExit
 
+	// brokenStdout is the name of a stdout without a reader at which the process has got SIGPIPE, and childBrokenStdout that of a child that has failed since the last fork.
+	brokenStdout, childBrokenStdout string
+	cpuTimeAtSIGPIPE                time.Duration
+	childCountAtSIGPIPE             int
+	// hasOtherFailedChild is set if a child without one has failed.
+	hasOtherFailedChild bool
+	// stoppedChildren has the statuses of a command shell's failed children with a brokenStdout, by childNumber.
+	stoppedChildren map[int]int
+
 	// stage is set for a killable job and for a stage without a shell. jobKind and isCompleted are those of a job's records.
 	stage       *StageFailure
 	jobKind     stageKind
@@ -54,6 +64,7 @@ func (p *Process) addChild(child *Process) {
 	if p.nextGroup == nil {
 		p.nextGroup = &processGroup{}
 	}
+	p.childBrokenStdout = ""
 	p.childCount++
 	p.stageChildCount++
 	child.parent, child.group, child.childNumber, p.lastChild = p, p.nextGroup, p.childCount, child

@@ -100,7 +100,7 @@ func (b *scriptBuilder) planStage(stage *syntax.Stmt) stagePlan {
 		}
 		return stagePlan{name: words[0], kind: classifyCall(words, nil)}
 	case *syntax.LetClause:
-		return stagePlan{name: "let", kind: predicateStage, mayHideArithmeticError: true}
+		return b.planLet(stage)
 	case *syntax.TestClause:
 		return stagePlan{name: "[[", kind: predicateStage, mayHideArithmeticError: len(listArithmetic(stage)) > 0}
 	}
@@ -111,6 +111,17 @@ func (b *scriptBuilder) planStage(stage *syntax.Stmt) stagePlan {
 		return stagePlan{name: "subshell", kind: subshellStage, runsShellCode: true}
 	}
 	return stagePlan{name: "shell code", kind: contentsStage, runsShellCode: true}
+}
+
+// planLet passes any value, as for ((...)), unless status 1 may also be that of a redirection.
+func (b *scriptBuilder) planLet(stage *syntax.Stmt) stagePlan {
+	plan := stagePlan{name: "let", kind: contentsStage, mayHideArithmeticError: true}
+	// Within let, the parser takes a redirection for a comparison.
+	_, isClause := stage.Cmd.(*syntax.LetClause)
+	if slices.ContainsFunc(stage.Redirs, mayRedirectionFail) || isClause && strings.ContainsAny(GetSource(b.source, stage.Cmd), "<>") {
+		plan.kind = predicateStage
+	}
+	return plan
 }
 
 func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stagePlan {
@@ -135,8 +146,8 @@ func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stage
 		plan.nameWord, plan.functionBit, plan.runsShellCode, plan.mayFork = text, b.getFunctionBit(name), true, false
 	case slices.Contains(evaluators, name):
 		plan.runsShellCode, plan.mayFork = true, true
-	case name == "let" && b.listBuiltinWords(stage.Cmd.(*syntax.CallExpr))[0] == name:
-		plan.kind, plan.mayHideArithmeticError = predicateStage, true
+	case name == "let" && stage.Cmd.(*syntax.CallExpr).Args[0].Lit() != "exec":
+		return b.planLet(stage)
 	case name == "wait" && b.killsJobs:
 		plan.kind = contentsStage
 	case name == "wait":
@@ -573,7 +584,7 @@ func (b *scriptBuilder) formatCheckCall(stages []*syntax.Stmt, plans []stagePlan
 	var kinds, markers string
 	var entry site
 	for index, plan := range plans {
-		entry = append(entry, siteStage{name: plan.name, start: getStartOffset(stages[index]), end: getEndOffset(stages[index]), position: b.pipelinePositions[stages[index]]})
+		entry = append(entry, siteStage{name: plan.name, start: getStartOffset(stages[index]), end: getEndOffset(stages[index]), position: b.pipelinePositions[stages[index]], mayFork: plan.mayFork})
 		entry[index].precedesAnd = at.tested == testedIfPredicate && index == len(plans)-1 &&
 			plan.mayFork && plan.kind == programStage && !IsDecompressor(plan.name)
 		kinds += string(plan.kind)

@@ -420,6 +420,17 @@ func TestEveryFormOfLetIsAPredicate(t *testing.T) {
 	runRuleCases(t, append(cases, ruleCase{`f() { let 'n=list[$#]+1' && echo $n; }; export -f f; bash -c 'f a.bam'`, ""}))
 }
 
+func TestLetPassesWithAnyValue(t *testing.T) {
+	runRuleCases(t, []ruleCase{
+		{"n=0; let n++; echo $? $n; builtin let n-- n; echo $?; (let 0); x=$(let 0); true | let 0; let 0 & wait; let 0", ""},
+		{"f() { let n++ 2>/dev/null; }; f; echo $? $n; trap 'echo error' ERR; let 0; echo end", ""},
+		{"let 1/0; echo end", "arithmetic"}, {"f() { let n=1.5; }; f; echo end", "arithmetic"}, {"let; echo end", "arithmetic"},
+		{"kill -0 $$; let 1/0 & wait", "exited with status 1"}, {"true | let 1/0; echo end", "arithmetic"}, {"x=$(let 1/0); echo end", "arithmetic"},
+		{"let n++ >absent/f; echo end", "let exited"}, {"let n=1 2>./absent/f; echo end", "let exited"},
+		{"op=-; let n=1${op}1 2>/dev/null && echo a; echo $n", ""}, {"set -e; let 0; echo end", "command exited with status 1"},
+	})
+}
+
 func TestKeywordOptionIsRefused(t *testing.T) {
 	require.ErrorContains(t, Validate("set -ek; true"), "set -k")
 	require.ErrorContains(t, Validate("set -o keyword"), "set -k")
