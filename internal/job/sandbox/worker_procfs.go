@@ -49,6 +49,7 @@ const (
 type stallDetector struct {
 	last blockedCalls
 	// The readers of stdin have not moved since idleStart, when the worker had used idleCPUTime.
+	idleReads   string
 	idleStart   time.Time
 	idleCPUTime time.Duration
 }
@@ -74,8 +75,10 @@ func (d *stallDetector) isWaitingForStdin(stdin int) bool {
 
 func (d *stallDetector) recordCalls(calls blockedCalls, now time.Time) (isStalled bool) {
 	last := d.last
-	if d.last = calls; calls.stdinReads != last.stdinReads || (calls.cpuTime-d.idleCPUTime).Abs() > maxIdleCPUTime {
-		d.idleStart, d.idleCPUTime = now, calls.cpuTime
+	// An event loop that waits for a core after its timer is in no call, and has not moved.
+	hasMoved := calls.stdinReads != d.idleReads && (calls.stdinReads != "" || !calls.hasRunningThread)
+	if d.last = calls; hasMoved || (calls.cpuTime-d.idleCPUTime).Abs() > maxIdleCPUTime {
+		d.idleReads, d.idleStart, d.idleCPUTime = calls.stdinReads, now, calls.cpuTime
 	}
 	switch {
 	case calls.stdinReads == "" || calls.hasRunningThread:

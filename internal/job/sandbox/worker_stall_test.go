@@ -112,7 +112,9 @@ func TestWorkerWithATimerIsStalledOnlyWhileItIsIdle(t *testing.T) {
 	require.False(t, isStalledAfter(minIdleDuration), "another thread works")
 	calls.hasRunningThread = true
 	require.False(t, isStalledAfter(minIdleDuration), "another thread waits for a core")
-	calls.hasRunningThread = false
+	calls.stdinReads = ""
+	require.False(t, isStalledAfter(0), "the event loop waits for a core")
+	calls.stdinReads, calls.hasRunningThread = "read", false
 	require.True(t, isStalledAfter(0))
 	calls.stdinReads = ""
 	require.False(t, isStalledAfter(minIdleDuration))
