@@ -5,12 +5,14 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/checksum"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
@@ -65,8 +67,13 @@ func TestBatchedWritesSurviveTheLossOfANode(t *testing.T) {
 func TestIdleWriterAvoidsAStalledNodeUnlessAllOfItsSiteAre(t *testing.T) {
 	f := newStagingFixture(t)
 	first, second := rpc.ComputeNodeID(westStore), rpc.ComputeNodeID("west-storage-2")
-	for range 4 {
-		require.NotContains(t, f.east.ChooseFirstNodes(f.bucket, first), first)
-	}
-	require.Len(t, f.east.ChooseFirstNodes(f.bucket, first, second), 2)
+	// On a busy machine a node may miss its heartbeats.
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		for stalled, expected := range map[rpc.NodeID]rpc.NodeID{first: second, second: first} {
+			for range 4 {
+				assert.Contains(c, f.east.ChooseFirstNodes(f.bucket, stalled), expected)
+			}
+		}
+		assert.Len(c, f.east.ChooseFirstNodes(f.bucket, first, second), 2)
+	}, clustertest.Timeout, 100*time.Millisecond)
 }

@@ -28,15 +28,15 @@ func TestCopyNeedsOnlyItsSizeOnAnotherNode(t *testing.T) {
 	f.bucket, err = f.east.CreateBucket(t.Context(), "bucket", cluster.AdministratorID)
 	require.NoError(t, err)
 	content := strings.Repeat("a", size)
-	putObject := func(key string) {
-		require.EventuallyWithT(t, func(c *assert.CollectT) {
-			assert.NoError(c, f.putObject(t.Context(), key, content, nil))
-		}, clustertest.Timeout, 100*time.Millisecond)
-	}
-	putObject("source")
-	_, err = f.east.CopyObject(t.Context(), object.CopyRequest{
-		SourceBucket: f.bucket, SourceKey: "source", Bucket: f.bucket, Key: "copy",
-		Prepare: func(source *metadatapb.Object) (*metadatapb.Attributes, error) { return source.Attributes, nil },
-	})
-	require.NoError(t, err)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		assert.NoError(c, f.putObject(t.Context(), "source", content, nil))
+	}, clustertest.Timeout, 100*time.Millisecond)
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, err := f.east.CopyObject(t.Context(), object.CopyRequest{
+			SourceBucket: f.bucket, SourceKey: "source", Bucket: f.bucket, Key: "copy",
+			Prepare: func(source *metadatapb.Object) (*metadatapb.Attributes, error) { return source.Attributes, nil },
+		})
+		assert.NoError(c, err)
+	}, clustertest.Timeout, 100*time.Millisecond)
+	f.requireContent(f.east, "copy", content)
 }

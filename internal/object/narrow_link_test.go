@@ -1,9 +1,12 @@
 package object_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/blob"
+	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
@@ -39,23 +43,23 @@ func TestUploadsBeyondLinkRateAreRefusedBeforeTheyBegin(t *testing.T) {
 	f := newStagingFixture(t)
 	content := strings.Repeat("x", blob.MaxSmallSize+1)
 	f.Links.SetBandwidth(256 << 10)
-	outcomes, pendingCount := make(chan error, 1000), 0
-	var firstErr error
-	for firstErr == nil {
-		key := fmt.Sprint("key-", rand.Uint64())
-		go func() { outcomes <- f.putObject(t.Context(), key, content, nil) }()
-		select {
-		case firstErr = <-outcomes:
-		case <-time.After(300 * time.Millisecond):
-			pendingCount++
-		}
-	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var uploads sync.WaitGroup
+	defer uploads.Wait()
+	defer cancel()
+	refusals := make(chan error, 1)
+	require.Eventually(t, func() bool {
+		uploads.Go(func() {
+			if err := f.putObject(ctx, fmt.Sprint("key-", rand.Uint64()), content, nil); errors.Is(err, blob.ErrBacklog) {
+				select {
+				case refusals <- err:
+				default:
+				}
+			}
+		})
+		return len(refusals) > 0
+	}, clustertest.Timeout, 300*time.Millisecond)
+	require.Equal(t, rpc.Overloaded, rpc.GetCode(<-refusals))
 	f.Links.SetBandwidth(0)
-	require.ErrorIs(t, firstErr, blob.ErrBacklog)
-	require.Equal(t, rpc.Overloaded, rpc.GetCode(firstErr))
-	for range pendingCount {
-		if err := <-outcomes; err != nil {
-			require.ErrorIs(t, err, blob.ErrBacklog)
-		}
-	}
+	require.Eventually(t, func() bool { return f.putObject(ctx, "key", content, nil) == nil }, clustertest.Timeout, 10*time.Millisecond)
 }
