@@ -8,6 +8,8 @@
 
 **Fix.** The memory is the lower of the two. The default cache is at most a quarter of it, and the runtime's soft limit is 80% of it unless `GOMEMLIMIT` is set.
 
+A gateway in a cgroup of 400 MiB, with 3,500 clients in a closed loop, was killed before. Now its peak was 268 MiB (one run each). The default cache was not run in a container.
+
 **Cost.** Near that limit the collector runs more often. A gateway's 2 GiB for requests and a scheduler's 1.4 GiB are live bytes, so their containers still need more than that.
 
 **Test.** `TestMemoryFollowsTheCgroupLimit`.

@@ -9,6 +9,8 @@ A writer avoided a node that owed an answer only while it sent batches, from 800
 
 **Fix.** Every writer tracks the answers that it is owed, and places no first copy on a node that has owed one for the hedge delay, unless its whole site has.
 
+On a loaded machine, whose p90 was 70 to 145 ms without the fault, it was 207 to 242 ms during those 10 s before, and is 71 to 83 ms now (one run each).
+
 **Not built.** Naming a node after two long syncs: the syncs of two large files would do that to a healthy disk.
 
 **Test.** `TestIdleWriterAvoidsAStalledNodeUnlessAllOfItsSiteAre`.

@@ -6,7 +6,7 @@
 
 **Cause.** The Go client abandons all attempts at a gateway that misses a health check of 750 ms while another answers, so that their retries can use that one. It did so also with `DisableRetries`, where nothing follows. The cause was inferred from the counts, and then shown by the test.
 
-**Fix.** Without retries the attempt keeps waiting, and only later calls avoid the gateway.
+**Fix.** Without retries the attempt keeps waiting, and only later calls avoid the gateway. Two such bursts then had no network error; one of three had them before.
 
 **Cost.** Such an attempt notices a paused gateway after 20 s instead of 1 s.
 

@@ -13,4 +13,7 @@
 | Report success without writing, as if the copy had come just before the other write | That write may be a tagging or another such copy, whose result would then lack this one's change. A versioned bucket would lack a version. |
 | Change the attributes in the shard | It is a new operation, which needs the source's conditions and checksums at apply. Two versions cannot share a blob, so it would not serve versioned buckets. |
 
-**Test.** `TestCopyOntoItselfGivesUpWhileTheKeyKeepsChanging`.
+**Another 503** of such a copy, "a later attempt of the request has been answered", came from a checker that resent a request with the same attempt number. By the code, that is the intended answer
+to a duplicate of an attempt that has been refused with a 4xx. It was not reproduced.
+
+**Test.** `TestKnownBugBusyKeyCannotBeCopiedOntoItself`.
