@@ -18,6 +18,9 @@ One job of each node is *blocked*: the one that has waited longest without a run
 | Leave the headroom's tasks out of the shares | A user with many small jobs would have no share, and take the node |
 | Age every job | With long tasks, a user with a thousand jobs would get each free slot |
 
+**N1092, caused by this fix** and found by a model tester. If the reservation waited for a long task that had itself started through the headroom, no new job with `--memory` or `--cpu` started until that ended, because only regular tasks counted as long.
+Now every task counts that started before the wait. A later one counts for a job without a finished task, once it has run for half of the wait. So such tasks stop admitting one another after twice their duration.
+
 **Cost.** A job can wait for one more task of another user. While long tasks keep the blocked job waiting, users with smaller shares still start theirs, as a backfill.
 
-**Tests.** `TestDefaultCPUJobsDoNotStarveMemoryOrDisk`, `TestNewJobsOvertakeAReservationBehindLongTasks` and `TestNoMixOfReservationsStarvesAJob`, which has passed 5,000 seeds.
+**Tests.** `TestDefaultCPUJobsDoNotStarveMemoryOrDisk`, `TestNewJobsOvertakeAReservationBehindLongTasks`, `TestNewJobsOvertakeAReservationBehindALongTaskThatHasOvertaken` and `TestNoMixOfReservationsStarvesAJob`, which has passed 5,000 seeds.

@@ -57,8 +57,7 @@ type allocator struct {
 	capacity, used Resources
 	usedByUser     map[uint64]Resources
 	usageByJob     map[*jobState]*jobUsage
-	// regularAttempts are the running ones that have started in fair order: not as a backfill or through the headroom.
-	regularAttempts map[*attempt]struct{}
+	startByAttempt map[*attempt]attemptStart
 	// launchLimit bounds the launch slots of a paced job. Zero means no bound.
 	launchLimit int
 	// startCount orders starts, so that equal shares alternate.
@@ -192,7 +191,7 @@ func (a *allocator) chooseJob(jobs map[string]*jobState) *jobState {
 		}
 		if j.runningCount == 0 && j.queuePosition == 0 {
 			a.queuedCount++
-			j.queuePosition = a.queuedCount
+			j.queuePosition, j.queuedAt = a.queuedCount, time.Now()
 		}
 		isStillBlocked = isStillBlocked || j == a.blockedJob
 	}
@@ -236,8 +235,8 @@ func (a *allocator) chooseBlockedJob(first *jobState, jobs map[string]*jobState)
 }
 
 func (a *allocator) hasRegularTask(ownerID uint64) bool {
-	for t := range a.regularAttempts {
-		if t.job.plan.OwnerId == ownerID && t.job.shell == nil {
+	for t, start := range a.startByAttempt {
+		if start.isRegular && t.job.plan.OwnerId == ownerID && t.job.shell == nil {
 			return true
 		}
 	}

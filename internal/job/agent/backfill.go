@@ -15,6 +15,14 @@ type jobUsage struct {
 	isInHeadroom bool
 }
 
+// attemptStart describes the start of a running attempt.
+type attemptStart struct {
+	// position is the allocator's queuedCount.
+	position uint64
+	// isRegular is set for a start in fair order: not as a backfill or through the headroom.
+	isRegular bool
+}
+
 // getUsage adds an entry to usageByJob, which release removes with the job's last running task.
 func (a *allocator) getUsage(j *jobState) *jobUsage {
 	if a.usageByJob == nil {
@@ -29,26 +37,27 @@ func (a *allocator) getUsage(j *jobState) *jobUsage {
 // acquireForAttempt charges t, the next task of the job that chooseJob has returned.
 func (a *allocator) acquireForAttempt(t *attempt) {
 	t.charge, t.startedAt = a.acquire(t.job), time.Now()
-	if usage := a.getUsage(t.job); usage.isBackfilled || usage.isInHeadroom {
-		return
+	if a.startByAttempt == nil {
+		a.startByAttempt = map[*attempt]attemptStart{}
 	}
-	if a.regularAttempts == nil {
-		a.regularAttempts = map[*attempt]struct{}{}
-	}
-	a.regularAttempts[t] = struct{}{}
+	usage := a.getUsage(t.job)
+	a.startByAttempt[t] = attemptStart{a.queuedCount, !usage.isBackfilled && !usage.isInHeadroom}
 }
 
 func (a *allocator) releaseForAttempt(t *attempt) {
 	a.release(t.job, t.charge)
-	delete(a.regularAttempts, t)
+	delete(a.startByAttempt, t)
 }
 
-// isBlockedByLongTasks reports whether waiting does not fit beside the regularAttempts that are older than j's tasks take, and
-// so are expected to outlast its next one. The others do not count, since they could otherwise admit one another without end.
+// isBlockedByLongTasks reports whether waiting does not fit beside the tasks that are older than j's take, and so are expected
+// to outlast its next one. Those that have overtaken it could admit one another without end. So they count only for a job
+// without a finished task, and only once they have run for half of the wait, which ends that too.
 func (a *allocator) isBlockedByLongTasks(waiting, j *jobState) bool {
 	charge, latestStart := waiting.getCharge(a.capacity), time.Now().Add(-max(stallTimeout, j.meanDuration))
-	for t := range a.regularAttempts {
-		if t.startedAt.Before(latestStart) {
+	for t, start := range a.startByAttempt {
+		isCounted := start.isRegular || start.position < waiting.queuePosition ||
+			j.meanDuration == 0 && waiting.queuePosition > 0 && 2*time.Since(t.startedAt) >= time.Since(waiting.queuedAt)
+		if isCounted && t.startedAt.Before(latestStart) {
 			charge = charge.add(t.charge)
 		}
 	}
@@ -82,12 +91,14 @@ func (a *allocator) chooseHeadroomJob(waiting *jobState, jobs map[string]*jobSta
 	return first
 }
 
-// leavesReservation reports whether the memory and disk of waiting fit beside j's next task once the regularAttempts have ended.
+// leavesReservation reports whether the memory and disk of waiting fit beside j's next task once the regular tasks have ended.
 func (a *allocator) leavesReservation(waiting, j *jobState) bool {
 	charge := j.getCharge(a.capacity)
 	total := a.used.add(charge).add(waiting.getCharge(a.capacity))
-	for t := range a.regularAttempts {
-		total = total.subtract(t.charge)
+	for t, start := range a.startByAttempt {
+		if start.isRegular {
+			total = total.subtract(t.charge)
+		}
 	}
 	return (charge.MemoryBytes == 0 || total.MemoryBytes <= a.capacity.MemoryBytes) &&
 		(charge.DiskBytes == 0 || total.DiskBytes <= a.capacity.DiskBytes)

@@ -2,6 +2,7 @@ package agent
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -121,6 +122,35 @@ func TestNewJobsOvertakeAReservationBehindLongTasks(t *testing.T) {
 		f.admitAll()
 		require.Equal(t, []int{0, 1, 2}, []int{large.runningCount, sameUser.runningCount, otherUser.runningCount})
 	})
+}
+
+func TestNewJobsOvertakeAReservationBehindALongTaskThatHasOvertaken(t *testing.T) {
+	for _, startsBeforeTheWait := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newAllocatorFixture(4)
+			addTasks := func(ownerID uint64, count int, limits *jobpb.Limits) *jobState {
+				j := f.addJob(ownerID, limits)
+				j.queue = j.queue[:count]
+				f.admitAll()
+				time.Sleep(2 * time.Second)
+				return j
+			}
+			busy := addTasks(1, 4, &jobpb.Limits{MemoryBytes: 256 << 20})
+			order := []*jobpb.Limits{{MemoryBytes: 1 << 30}, {MemoryBytes: 3584 << 20}}
+			if !startsBeforeTheWait {
+				slices.Reverse(order)
+			}
+			first, second := addTasks(1, 1, order[0]), addTasks(1, 1, order[1])
+			for range 4 {
+				f.finishTask(busy)
+			}
+			time.Sleep(time.Minute)
+			require.Equal(t, uint64(1<<30), f.used.MemoryBytes)
+			require.Equal(t, 1, first.runningCount+second.runningCount)
+			require.Equal(t, 1, addTasks(2, 1, &jobpb.Limits{MemoryBytes: 256 << 20}).runningCount)
+			require.Equal(t, 1, addTasks(3, 1, &jobpb.Limits{Millicores: 1000}).runningCount)
+		})
+	}
 }
 
 // Each job has an endless queue of tasks of up to 3 s. There are no more users than cores, so each has a share.

@@ -114,6 +114,7 @@ type jobState struct {
 	// releasedCount counts the attempts that hold nothing of the node, and have no outcome yet.
 	releasedCount                 int
 	lastStart, queuePosition      uint64
+	queuedAt                      time.Time
 	meanDuration                  time.Duration
 	launchSlotCount               int
 	lastTaskEnd, lastShortTaskEnd time.Time

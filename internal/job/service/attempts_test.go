@@ -71,7 +71,7 @@ func TestInterruptedRetryKeepsItsToken(t *testing.T) {
 	record, err := f.jobs.RecordRetry(t.Context(), f.user, f.getRecord(id), request)
 	require.NoError(t, err)
 	require.EventuallyWithT(t, func(c *assert.CollectT) {
-		assert.NoError(c, service.CleanUp(t.Context(), f.objects.Metadata, record, time.Now().Add(time.Hour)))
+		assert.NoError(c, service.CleanUp(t.Context(), f.objects.Metadata, f.getRecord(record.Plan.Id), time.Now().Add(time.Hour)))
 	}, time.Minute, 10*time.Millisecond)
 	require.Equal(t, jobpb.State_STATE_REJECTED, f.getRecord(record.Plan.Id).State)
 	for range 2 {

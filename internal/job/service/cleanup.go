@@ -136,6 +136,9 @@ func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 func getTombstonePlan(plan *jobpb.Plan) *jobpb.Plan {
 	kept := getProvenancePlan(plan)
 	kept.ReusedJobId, kept.Overwrites = plan.ReusedJobId, plan.Overwrites
+	if len(plan.AfterIds) > 0 {
+		kept.SnapshotIndexes = plan.SnapshotIndexes // See hasInputOfWriter.
+	}
 	if plan.PublishBucket != nil {
 		kept.PublishBucket = &clusterpb.Bucket{Id: plan.PublishBucket.Id}
 		kept.PublishPrefix, kept.OutputPrefix = plan.PublishPrefix, plan.OutputPrefix

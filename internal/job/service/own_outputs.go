@@ -213,13 +213,30 @@ func (s *Service) hasInputOfWriter(ctx context.Context, resolved *resolvedSpec, 
 	errFound, plan := errors.New("found an input of the writer"), resolved.plan
 	errLimit := errors.New("compared the limit of inputs")
 	var comparedCount atomic.Int64
-	findInput := func(page metadata.SnapshotPage) error {
+	findInput := func(shard uint32, page metadata.SnapshotPage) error {
+		var later []*metadatapb.NamedKey
 		for _, pinned := range page.Objects {
 			selectsKey := func(selector input) bool {
 				return selector.selection.Matches(pinned.Key) && selector.Bucket == jobplan.GetBucket(plan, pinned.BucketId).GetName()
 			}
-			// A later object, such as the writer's output or the next batch of a running total, was not among its inputs.
-			if pinned.Object != nil && pinned.Object.ModifiedUnixMs <= writer.SubmittedUnixMs && slices.ContainsFunc(earlier, selectsKey) {
+			if pinned.Object == nil || !slices.ContainsFunc(earlier, selectsKey) {
+				continue
+			}
+			if pinned.Object.ModifiedUnixMs <= writer.SubmittedUnixMs {
+				return errFound
+			}
+			later = append(later, jobplan.NewNamedKey(plan, pinned.BucketId, pinned.Key))
+		}
+		// A queued writer took its snapshot after its submission. An object after that, such as its
+		// output or the next batch of a running total, was not among its inputs.
+		if indexes := writer.Plan.SnapshotIndexes; len(later) > 0 && int(shard) < len(indexes) {
+			versions, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, later...)
+			if err != nil {
+				return err
+			}
+			if slices.ContainsFunc(versions, func(pinned *metadatapb.PinnedObject) bool {
+				return pinned.Object != nil && pinned.Object.Index <= indexes[shard]
+			}) {
 				return errFound
 			}
 		}
@@ -229,9 +246,10 @@ func (s *Service) hasInputOfWriter(ctx context.Context, resolved *resolvedSpec, 
 		return nil
 	}
 	snapshot := &metadata.Snapshot{ID: plan.SnapshotId, Indexes: plan.SnapshotIndexes}
-	group, ctx := errgroup.WithContext(ctx)
+	group, groupContext := errgroup.WithContext(ctx)
 	for shard := range uint32(len(snapshot.Indexes)) {
-		group.Go(func() error { return s.objects.Metadata.ScanSnapshot(ctx, snapshot, shard, nil, findInput) })
+		visit := func(page metadata.SnapshotPage) error { return findInput(shard, page) }
+		group.Go(func() error { return s.objects.Metadata.ScanSnapshot(groupContext, snapshot, shard, nil, visit) })
 	}
 	err := group.Wait()
 	if isFound := errors.Is(err, errFound); isFound || errors.Is(err, errLimit) {

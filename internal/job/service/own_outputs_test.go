@@ -67,6 +67,24 @@ func TestRunningTotalReadsALaterBatchThatEarlierGlobsMatch(t *testing.T) {
 	f.runToEnd(*spec, api.JobSucceeded)
 }
 
+func TestReduceDoesNotReadTheOutputOfAQueuedRun(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putObjects(map[string]string{"in/source": "1\n"})
+	first := f.submitJob(f.newPublishingSpec(mapPhase(f.gateCommand + `; cat >"$MOBULA_OUTPUT_DIR/1.txt"`)))
+	spec := f.newSuccessor("published/*.txt", first)
+	spec.Output = f.getURL("published/sum/")
+	id := f.submitJob(spec)
+	f.openGate()
+	f.waitForEnd(id, api.JobSucceeded)
+	spec.After, spec.Inputs = nil, []string{f.getURL("published/**")}
+	_, err := f.jobs.DryRunJob(t.Context(), f.user, &spec)
+	require.ErrorContains(t, err, "the same commands")
+	f.removeToTombstone(id)
+	_, err = f.jobs.DryRunJob(t.Context(), f.user, &spec)
+	require.ErrorContains(t, err, "the same commands")
+}
+
 func TestKnownBugReduceWithOtherGlobsOverReplacedInputsReadsItsOutput(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
