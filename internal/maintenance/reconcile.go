@@ -17,7 +17,7 @@ import (
 
 const (
 	// minReconciliationInterval precedes the second reconciliation. That one finds the copies which the
-	// previous run of the node acknowledged and whose records were committed after the first.
+	// previous run of the node acknowledged under tickets that their writers had not reported before the first.
 	minReconciliationInterval = 15 * time.Second
 	// clusterRowsPerSecond is the shards' load if all storage nodes reconcile at once.
 	clusterRowsPerSecond = 600_000
@@ -77,6 +77,8 @@ func (w *storageWorker) reconcileIfDue(ctx context.Context) error {
 
 // reconcileShard restores the referenced copies that the store lacks, and passes the unreferenced ones to the orphan sweep.
 func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool *transferPool, rows *pacer, isRoutine bool) (missingCount int, err error) {
+	// A ticket that is closed by now has its record before the scan.
+	ticketErr := w.watchOpenTickets(ctx, shardID)
 	// The listing precedes the scan, so that it leaves out the copies of later writes.
 	unreferenced := map[copyKey]*blobpb.WriteID{}
 	_ = visitCopies(w.store, shardID, func(stored blob.CopyInfo) error {
@@ -112,7 +114,7 @@ func (w *storageWorker) reconcileShard(ctx context.Context, shardID uint32, pool
 		candidates = append(candidates, id)
 	}
 	w.deferCopies(candidates)
-	return missingCount, nil
+	return missingCount, ticketErr
 }
 
 // isUnreferenced tells a copy that was deleted after its page was read, which is common under load, from a lost one.

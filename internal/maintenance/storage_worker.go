@@ -45,6 +45,8 @@ type storageWorker struct {
 	reconciliationRequestCount, reconciledRequestCount atomic.Uint64
 	// undecided receives the copies that the next sweep must classify again.
 	undecided copyList
+	// openTickets may still link a copy that the store has lost.
+	openTickets openTicketSet
 
 	// Each of these belongs to one task.
 	reconciliation  backoff
@@ -55,6 +57,7 @@ type storageWorker struct {
 
 func (s *Service) startStorageWorker(store *blob.Store) {
 	w := &storageWorker{Service: s, store: store, wakeReconciliation: make(chan struct{}, 1), repairs: repairQueue{wake: make(chan struct{}, 1)}}
+	w.openTickets.wake = make(chan struct{}, 1)
 	// A restored record may name a copy that has since been moved or deleted.
 	w.marks = s.startMarkKeeper(store, w.requestReconciliation)
 	member, reachability := s.objects.Member, s.startReachabilityCheck()
@@ -76,6 +79,7 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 		store.TakeNewCopies() // The first reconciliation covers the earlier ones.
 	}
 	s.runOnDemand("reconciliation", w.wakeReconciliation, func() time.Duration { return computeDelay(w.reconciliation.dueTime) }, w.reconcileIfDue)
+	s.runOnDemand("check of open tickets", w.openTickets.wake, w.getTicketPollInterval, w.checkOpenTickets)
 	s.runOnDemand("repair", w.repairs.wake, w.repairs.getPollInterval, w.repairQueuedCopies)
 	// The pass over an empty store must not wait, or it would read the first writes again.
 	startTime, hasCopies := time.Now(), store.GetUsage().CopyCount > 0

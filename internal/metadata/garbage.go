@@ -112,6 +112,17 @@ func (c *Client) ListWriters(ctx context.Context, shardID uint32) ([]WriterInfo,
 	return writers, err
 }
 
+// ListOpenTickets returns the IDs of the tickets that a shard's writers have last reported as open.
+func (c *Client) ListOpenTickets(ctx context.Context, shardID uint32) (ids []*blobpb.WriteID, err error) {
+	rows, err := collectShard(ctx, c, shardID, newTableQuery(metadatapb.Table_TABLE_WRITERS), (*metadatapb.Answer).GetWriters)
+	for _, row := range rows {
+		for _, distance := range row.Progress.GetOpenDistances() {
+			ids = append(ids, &blobpb.WriteID{Shard: shardID, Writer: row.Id, Sequence: row.Progress.Mark - distance})
+		}
+	}
+	return ids, err
+}
+
 // GetWriterID returns the client's current incarnation in a shard.
 func (c *Client) GetWriterID(shardID uint32) uint64 {
 	id, _ := c.shards[shardID].writer.getProgress()

@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/invocation"
@@ -32,6 +33,11 @@ func (w *Writer) commitRecord(propose func(context.Context, *metadatapb.BucketRe
 	ctx := newLazyStepTimeout(w.ctx)
 	defer ctx.cancel()
 	if w.stored == nil {
+		if w.copies.smallStoreTime.IsZero() {
+			w.copies.smallStoreTime = time.Now()
+		} else {
+			_ = w.copies.recheckCopies(ctx) // storeSmall replaces the copies of earlier attempts that fail it.
+		}
 		if w.stored, err = w.copies.storeSmall(ctx, w.current.data, digest.Checksum, w.preferred, w.staged); err != nil {
 			return err
 		}

@@ -48,6 +48,8 @@ type copySet struct {
 	attempted, durable, excluded []rpc.NodeID
 	// acknowledgedAt has the time of each durable copy that createCopies has made.
 	acknowledgedAt map[rpc.NodeID]time.Time
+	// smallStoreTime precedes the acknowledgements of the copies that storeSmall has made.
+	smallStoreTime time.Time
 	// proposed holds the copies that a record may name, from the first commit attempt on.
 	proposed []*blobpb.Copy
 	// mayBeStaged makes every later copy provisional: the abort of the staged record may be lost.
@@ -169,8 +171,10 @@ func (c *copySet) createCopies(nodes []rpc.NodeID, create func(rpc.NodeID) error
 	if c.acknowledgedAt == nil {
 		c.acknowledgedAt = map[rpc.NodeID]time.Time{}
 	}
-	c.attempted = append(c.attempted, nodes...)
 	for index, node := range nodes {
+		if !slices.Contains(c.attempted, node) {
+			c.attempted = append(c.attempted, node)
+		}
 		if errs[index] == nil {
 			c.durable, c.acknowledgedAt[node] = append(c.durable, node), endTimes[index]
 			continue
@@ -183,13 +187,19 @@ func (c *copySet) createCopies(nodes []rpc.NodeID, create func(rpc.NodeID) error
 	return err
 }
 
-// recheckCopies takes the copies out of durable that their nodes no longer confirm. It asks only for an old copy, or one on a suspect node.
-// A node that has lost its disk meanwhile has found no record that names the copy, so it would not repair it.
+// needsRecheck reports whether the durable copy on node is old, or the node suspect.
+func (c *copySet) needsRecheck(node rpc.NodeID) bool {
+	acknowledgedAt := cmp.Or(c.acknowledgedAt[node], c.smallStoreTime)
+	return !acknowledgedAt.IsZero() &&
+		(time.Since(acknowledgedAt) > maxAcknowledgementAge || c.service.Member.GetTransport().IsSuspect(node))
+}
+
+// recheckCopies takes the copies out of durable that need a recheck and that their nodes no longer confirm.
+// A node that has lost its disk meanwhile would restore the copy only after the write is confirmed.
 func (c *copySet) recheckCopies(ctx context.Context) error {
 	var early []rpc.NodeID
 	c.durable = slices.DeleteFunc(c.durable, func(node rpc.NodeID) bool {
-		acknowledgedAt, isKnown := c.acknowledgedAt[node]
-		isEarly := isKnown && (time.Since(acknowledgedAt) > maxAcknowledgementAge || c.service.Member.GetTransport().IsSuspect(node))
+		isEarly := c.needsRecheck(node)
 		if isEarly {
 			early = append(early, node)
 		}

@@ -16,14 +16,22 @@ import (
 // of stored, it adds the copies that the current map requires, updates stored.Copies and proposes again.
 func (c *copySet) retryStalePlacement(ctx context.Context, err error, stored *blobpb.Blob, propose func(context.Context, *metadatapb.BucketRef) error) error {
 	for errors.Is(err, metadata.ErrStalePlacement) {
-		transferCtx, cancel := withTransferTimeout(ctx, stored.Size, c.reachesStorageNodes)
-		relocated, replicationErr := c.replicateMissing(transferCtx, stored.Size, stored.Checksum)
-		if cancel(); replicationErr != nil {
-			return replicationErr
+		if err := c.relocateBlob(ctx, stored); err != nil {
+			return err
 		}
-		// The earlier copies stay: a delivery from before the fence may have linked them.
-		stored.Copies, c.proposed = relocated.Copies, slices.Concat(c.proposed, relocated.Copies)
 		err = c.service.WithBucket(ctx, c.bucket, propose)
+	}
+	return err
+}
+
+// relocateBlob completes the durable copies under the current map, and updates stored.Copies.
+func (c *copySet) relocateBlob(ctx context.Context, stored *blobpb.Blob) error {
+	ctx, cancel := withTransferTimeout(ctx, stored.Size, c.reachesStorageNodes)
+	defer cancel()
+	relocated, err := c.replicateMissing(ctx, stored.Size, stored.Checksum)
+	if err == nil {
+		// The earlier copies stay: a delivery from before a fence may have linked them.
+		stored.Copies, c.proposed = relocated.Copies, slices.Concat(c.proposed, relocated.Copies)
 	}
 	return err
 }

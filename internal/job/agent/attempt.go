@@ -110,7 +110,7 @@ func (a *Agent) computeOutcome(t *attempt) (*jobpb.Outcome, error) {
 	}
 	outcome, err := jobresult.NewOutcome(t.job.plan, &t.task, result, &output)
 	if err == nil && !t.output.files.IsEmpty() {
-		outcome.UnlinkedFiles, err = t.output.files.Encode(a.config.Objects)
+		outcome.UnlinkedFiles, err = a.encodeFiles(t)
 	}
 	return outcome, err
 }

@@ -155,9 +155,14 @@ func (a *Agent) stageFile(
 
 // retryStore repeats store after a transient error. It outlasts the outage of a site, so that finished work is not repeated.
 func (a *Agent) retryStore(ctx context.Context, j *jobState, store func() error) error {
+	return a.retryStoreWhile(ctx, j, func() bool { return true }, store)
+}
+
+// retryStoreWhile is retryStore that also ends once canRetry returns false.
+func (a *Agent) retryStoreWhile(ctx context.Context, j *jobState, canRetry func() bool, store func() error) error {
 	for lastOutage := time.Now(); ; {
 		err := store()
-		if !rpc.IsTransient(err) {
+		if !rpc.IsTransient(err) || !canRetry() || ctx.Err() != nil {
 			return err
 		}
 		if a.isGeneralOutage(err) {

@@ -16,7 +16,6 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -83,7 +82,7 @@ func (o *taskOutput) close() {
 }
 
 // storeOutput makes the attempt's finished output ready to commit, and describes it in result. It outlasts the outage of a site, so that finished work is not repeated.
-func (a *Agent) storeOutput(t *attempt, result *metadatapb.NewResult) (err error) {
+func (a *Agent) storeOutput(t *attempt, result *metadatapb.NewResult) error {
 	writer := t.output.writer
 	if writer == nil {
 		digest := md5.Sum(t.output.inline)
@@ -91,19 +90,16 @@ func (a *Agent) storeOutput(t *attempt, result *metadatapb.NewResult) (err error
 		return nil
 	}
 	<-a.joinStoreBatch(t, min(writer.Finish().Size, blob.MaxSmallSize))
-	for lastOutage := time.Now(); ; {
-		err = writer.StoreUnlinked(result)
-		if !rpc.IsTransient(err) || !writer.CanRetryCommit() || t.ctx.Err() != nil {
-			return err
-		}
-		if a.isGeneralOutage(err) {
-			lastOutage = time.Now()
-		}
-		a.reportWaiting(t.job, err)
-		if time.Since(lastOutage) > storeTimeout || wait.Sleep(t.ctx, storeRetryInterval) != nil {
-			return err
-		}
+	return a.retryStoreWhile(t.ctx, t.job, writer.CanRetryCommit, func() error { return writer.StoreUnlinked(result) })
+}
+
+// encodeFiles returns Outcome.UnlinkedFiles. It follows the attempt's last transfer.
+func (a *Agent) encodeFiles(t *attempt) ([]byte, error) {
+	files, objects := &t.output.files, a.config.Objects
+	if err := a.retryStoreWhile(t.ctx, t.job, files.CanRetry, func() error { return files.ReplaceLostCopies(t.ctx, objects) }); err != nil {
+		return nil, err
 	}
+	return files.Encode(objects)
 }
 
 // isGeneralOutage reports whether a store that failed with err would fail on another node too.

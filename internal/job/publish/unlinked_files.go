@@ -54,6 +54,17 @@ func (u *UnlinkedFiles) StoreFile(
 // IsEmpty reports whether no ticket is open.
 func (u *UnlinkedFiles) IsEmpty() bool { return len(u.writers) == 0 }
 
+// ReplaceLostCopies precedes Encode. A file may have waited for hours while the attempt's other outputs were stored.
+// If the error is transient, it may be called again while CanRetry.
+func (u *UnlinkedFiles) ReplaceLostCopies(ctx context.Context, objects *object.Service) error {
+	return objects.ReplaceLostCopies(ctx, u.writers)
+}
+
+// CanRetry reports whether every file still has a copy.
+func (u *UnlinkedFiles) CanRetry() bool {
+	return !slices.ContainsFunc(u.writers, func(writer *object.Writer) bool { return !writer.CanRetryCommit() })
+}
+
 // Encode returns Outcome.UnlinkedFiles.
 func (u *UnlinkedFiles) Encode(objects *object.Service) ([]byte, error) {
 	reports, err := objects.ExportWriters(u.writers)
