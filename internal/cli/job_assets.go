@@ -31,8 +31,30 @@ type assetFile struct {
 	checksum uint64
 }
 
+// checkAssetNames precedes the uploads, and covers the local assets that a dry run does not send.
+func checkAssetNames(assets []string) (err error) {
+	assetByName := map[string]string{}
+	for _, asset := range assets {
+		location := asset
+		if !isURL(asset) {
+			if location, err = filepath.Abs(asset); err != nil {
+				return err
+			}
+		}
+		name := filepath.Base(location)
+		if other, exists := assetByName[name]; exists {
+			return fmt.Errorf("assets %s and %s have the same base name", other, asset)
+		}
+		assetByName[name] = asset
+	}
+	return nil
+}
+
 // resolveAssets uploads the local ones among assets, unless dryRun is set, and returns the stored ones.
 func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, error) {
+	if err := checkAssetNames(assets); err != nil {
+		return nil, err
+	}
 	var resolved []api.Asset
 	var inspectionErr error
 	getBucket := sync.OnceValues(func() (string, error) { return in.client.EnsureUserBucket(in.ctx) })

@@ -133,6 +133,18 @@ func TestJobCommands(t *testing.T) {
 		}
 	})
 
+	t.Run("a dry run refuses what the submission does", func(t *testing.T) {
+		assets := writeTree(t, map[string]string{"a/ref": "A\n", "b/ref": "B\n"})
+		for _, arguments := range [][]string{
+			{"--after", "00000000000000000000"},
+			{"--asset", assets + "/a/ref", "--asset", assets + "/b/ref"},
+			{"--asset", assets + "/a/", "--asset", "s3://runs/row/a"},
+		} {
+			arguments = append([]string{"job", "submit", "--map", "cat", inputs}, arguments...)
+			assert.Equal(t, requireFailure(t, exitFailure, arguments...), requireFailure(t, exitFailure, append(arguments, "--dry-run")...))
+		}
+	})
+
 	t.Run("cancel and remove", func(t *testing.T) {
 		arguments := []string{"--map", "sleep 1000", "--token", "once", inputs}
 		id := requireSubmit(t, arguments...)

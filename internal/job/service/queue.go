@@ -100,10 +100,8 @@ func (s *Service) planQueuedJob(ctx context.Context, user *clusterpb.User, id st
 		return nil, err
 	}
 	plan := parsed.plan
-	for _, predecessor := range plan.AfterIds {
-		if _, err := s.getVisibleRecord(ctx, user, predecessor); err != nil {
-			return nil, err
-		}
+	if err := s.checkPredecessorsExist(ctx, user, plan); err != nil {
+		return nil, err
 	}
 	for _, given := range parsed.assets {
 		plan.AssetSummaries = append(plan.AssetSummaries, &jobpb.AssetSummary{Url: given.String()}) // See ExpireAssets.
@@ -117,6 +115,16 @@ func (s *Service) planQueuedJob(ctx context.Context, user *clusterpb.User, id st
 		}
 	}
 	return plan, s.checkJobCount(ctx, user.Id)
+}
+
+// checkPredecessorsExist fails unless user can see each job that plan is after.
+func (s *Service) checkPredecessorsExist(ctx context.Context, user *clusterpb.User, plan *jobpb.Plan) error {
+	for _, predecessor := range plan.AfterIds {
+		if _, err := s.getVisibleRecord(ctx, user, predecessor); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pinQueuedImages gives plan a snapshot of the images that spec selects now, if there are any.

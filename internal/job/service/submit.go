@@ -302,6 +302,9 @@ func (s *Service) DryRunJob(ctx context.Context, user *clusterpb.User, spec *api
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkPredecessorsExist(pinContext, user, resolved.plan); err != nil {
+		return nil, err
+	}
 	resolved.snapshot.IsTransient = true
 	if err := s.pinInputs(pinContext, resolved); err != nil {
 		return nil, err
