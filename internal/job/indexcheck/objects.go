@@ -27,45 +27,18 @@ func CheckObjects(ctx context.Context, objects *object.Service, plan *jobpb.Plan
 	if plan.AllowDamagedInputs {
 		return nil
 	}
-	dataByIndex := pairIndexes(pinned)
-	if len(dataByIndex) == 0 {
+	pairs := jobplan.PairIndexes(pinned)
+	if len(pairs) == 0 {
 		return nil
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentCheckCount)
-	for index, data := range dataByIndex {
+	for _, pair := range pairs {
 		group.Go(func() error {
-			return job.CatchPanic(func() error { return checkPair(&objectReader{ctx: ctx, objects: objects, plan: plan}, index, data) })
+			return job.CatchPanic(func() error { return checkPair(&objectReader{ctx: ctx, objects: objects, plan: plan}, pair.Index, pair.Data) })
 		})
 	}
 	return group.Wait()
-}
-
-func pairIndexes(pinned []*metadatapb.PinnedObject) (dataByIndex map[*metadatapb.PinnedObject]*metadatapb.PinnedObject) {
-	type location struct {
-		bucketID uint64
-		key      string
-	}
-	var byLocation map[location]*metadatapb.PinnedObject
-	for _, index := range pinned {
-		dataKeys := jobplan.ListIndexedKeys(index.GetKey())
-		if dataKeys == nil || index.Object == nil {
-			continue
-		}
-		if byLocation == nil {
-			byLocation, dataByIndex = map[location]*metadatapb.PinnedObject{}, map[*metadatapb.PinnedObject]*metadatapb.PinnedObject{}
-			for _, other := range pinned {
-				byLocation[location{other.GetBucketId(), other.GetKey()}] = other
-			}
-		}
-		for _, key := range dataKeys {
-			if data := byLocation[location{index.BucketId, key}]; data.GetObject() != nil {
-				dataByIndex[index] = data
-				break
-			}
-		}
-	}
-	return dataByIndex
 }
 
 func checkPair(reader *objectReader, index, data *metadatapb.PinnedObject) error {

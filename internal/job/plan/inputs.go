@@ -172,7 +172,7 @@ func BuildTasks(ctx context.Context, records *metadata.Client, plan *jobpb.Plan,
 		if err := CheckSidecarAttempt(plan, task.Input, sidecar); err != nil && task.Failure == nil {
 			task.Failure = NewFailure(api.InputUnavailable, "%v", err)
 		}
-		task.Sidecars = append(task.Sidecars, sidecar.StripForTask())
+		task.Sidecars = append(task.Sidecars, sidecar)
 		if sidecar.Object == nil && task.Failure == nil {
 			task.Failure = NewFailure(api.InputNotFound, "sidecar %s did not exist when the job started", FormatURL(plan, sidecar.BucketId, sidecar.Key))
 		}

@@ -29,8 +29,20 @@ func hasSiblings(pinned *metadatapb.PinnedObject) bool {
 }
 
 // CheckSiblings fails if one of objects has lost the version that a task published together with another of them.
-// An object that was written later is no such case.
+// An object that was written later is no such case, unless a job has made its index, which must have its attributes.
 func CheckSiblings(plan *jobpb.Plan, objects []*metadatapb.PinnedObject) error {
+	if err := checkSiblingAttempts(plan, objects); err != nil {
+		return err
+	}
+	for _, pair := range PairIndexes(objects) {
+		if err := checkIndexVersion(plan, pair.Data, pair.Index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkSiblingAttempts(plan *jobpb.Plan, objects []*metadatapb.PinnedObject) error {
 	if len(objects) < 2 || !slices.ContainsFunc(objects, hasSiblings) {
 		return nil
 	}
@@ -83,7 +95,7 @@ func haveWrittenSameKeys(first, second uint64) bool {
 }
 
 // CheckSidecarAttempt covers a task with many files, which lists only some as siblings.
-// It also refuses a stale index, for which sidecar must have its attributes.
+// It also refuses a stale index whose name PairIndexes would not match, for which sidecar must have its attributes.
 func CheckSidecarAttempt(plan *jobpb.Plan, input, sidecar *metadatapb.PinnedObject) error {
 	own, other := input.GetObject().GetSiblings(), sidecar.GetObject().GetSiblings()
 	if haveWrittenSameKeys(own.GetTaskHash(), other.GetTaskHash()) && own.AttemptHash != other.AttemptHash {
@@ -92,17 +104,22 @@ func CheckSidecarAttempt(plan *jobpb.Plan, input, sidecar *metadatapb.PinnedObje
 	return checkIndexVersion(plan, input, sidecar)
 }
 
-// checkTaskSiblings fails a task whose input and sidecars do not belong together, and then drops their siblings.
+// checkTaskSiblings fails a task whose input and sidecars do not belong together, and then drops what only that check needs.
 func checkTaskSiblings(plan *jobpb.Plan, task *jobpb.Task) {
-	if !hasSiblings(task.Input) && !slices.ContainsFunc(task.Sidecars, hasSiblings) {
+	if !hasSiblings(task.Input) && len(task.Sidecars) == 0 {
 		return
 	}
 	objects := append([]*metadatapb.PinnedObject{task.Input}, task.Sidecars...)
 	if err := CheckSiblings(plan, objects); err != nil && task.Failure == nil {
 		task.Failure = NewFailure(api.InputUnavailable, "%v", err)
 	}
+	StripCheckedObjects(objects)
+}
+
+// StripCheckedObjects clears the fields that tasks do not need. It follows the last check of each object.
+func StripCheckedObjects(objects []*metadatapb.PinnedObject) {
 	for _, pinned := range objects {
-		if pinned.Object != nil {
+		if pinned.StripForTask().Object != nil {
 			pinned.Object.Siblings = nil
 		}
 	}

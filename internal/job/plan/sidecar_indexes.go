@@ -31,6 +31,37 @@ func ListIndexedKeys(key string) []string {
 	}
 }
 
+// IndexPair is an index and the data that programs read with it.
+type IndexPair struct{ Index, Data *metadatapb.PinnedObject }
+
+// PairIndexes returns each index among pinned whose data is among them too.
+func PairIndexes(pinned []*metadatapb.PinnedObject) (pairs []IndexPair) {
+	type location struct {
+		bucketID uint64
+		key      string
+	}
+	var byLocation map[location]*metadatapb.PinnedObject
+	for _, index := range pinned {
+		dataKeys := ListIndexedKeys(index.GetKey())
+		if dataKeys == nil || index.Object == nil {
+			continue
+		}
+		if byLocation == nil {
+			byLocation = make(map[location]*metadatapb.PinnedObject, len(pinned))
+			for _, other := range pinned {
+				byLocation[location{other.GetBucketId(), other.GetKey()}] = other
+			}
+		}
+		for _, key := range dataKeys {
+			if data := byLocation[location{index.BucketId, key}]; data.GetObject() != nil {
+				pairs = append(pairs, IndexPair{index, data})
+				break
+			}
+		}
+	}
+	return pairs
+}
+
 // checkIndexVersion fails if sidecar is an index that a task has made from, or together with, another version of input.
 func checkIndexVersion(plan *jobpb.Plan, input, sidecar *metadatapb.PinnedObject) error {
 	if input.Object == nil || ListIndexedKeys(sidecar.Key) == nil {

@@ -101,6 +101,41 @@ func TestIndexOfAnotherVersionFailsItsInput(t *testing.T) {
 	f.runToEnd(spec, api.JobSucceeded)
 }
 
+func TestIndexOfAnotherVersionIsRefusedWhereverItMeetsItsData(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"published/a.dat": "old", "published/a.txt": "", "other": ""})
+	index := f.newPublishingSpec(mapPhase(`touch "$MOBULA_OUTPUT_DIR/a.dat.bai"`))
+	index.Inputs = []string{f.getURL("published/a.dat")}
+	f.runToEnd(index, api.JobSucceeded)
+	withAssets, reducing, withSidecars := f.newSpec(mapPhase("true")), f.newSpec(reduceFilesPhase("true")), f.newSpec(mapPhase("true"))
+	withAssets.Inputs, withAssets.Assets = []string{f.getURL("other")}, []api.Asset{{URL: f.getURL("published/")}}
+	reducing.Inputs = []string{f.getURL("published/")}
+	withSidecars.Inputs, withSidecars.Sidecars = []string{f.getURL("published/a.txt")}, []string{".txt=.dat", ".txt=.dat.bai"}
+	// The rows of a page share the records of a cell.
+	prefixSheet := f.newTableSpec("n,ref\n1,@published/\n2,@published/\n", mapPhase("true $n $ref"))
+	sidecarSheet := f.newTableSpec("n,bam\n1,@published/a.dat\n2,@published/a.dat\n", mapPhase("true $n $bam"))
+	sidecarSheet.Sidecars = []string{".bai"}
+	readers := []api.JobSpec{reducing, withSidecars, prefixSheet, sidecarSheet}
+	for _, reader := range append(readers, withAssets) {
+		f.runToEnd(reader, api.JobSucceeded)
+	}
+	f.putObjects(map[string]string{"published/a.dat": "new"})
+	const message = "made the index a.dat.bai for another version"
+	for _, reader := range readers {
+		_, results := f.runToEnd(reader, api.JobFailed)
+		if reader.Tasks == "" {
+			results = results[len(results)-1:]
+		}
+		for _, result := range results {
+			require.NotNil(t, result.Error)
+			require.Contains(t, result.Error.Message, message)
+		}
+	}
+	_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: withAssets})
+	require.ErrorContains(t, err, message)
+}
+
 func TestUploadedIndexOfOtherDataFailsItsTask(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))

@@ -88,11 +88,7 @@ func (s *tableSource) buildSheetRows(ctx context.Context, firstRow, endRow int) 
 		row := page.buildRow(cells[offset:][:width], selected[offset:][:width])
 		row.Row.Occurrence, rows = uint64(stored.Occurrences[rowIndex+len(rows)]), append(rows, row)
 	}
-	for _, pinned := range page.found {
-		if pinned.Object != nil {
-			pinned.Object.Siblings = nil
-		}
-	}
+	jobplan.StripCheckedObjects(page.found)
 	return rows, nil
 }
 
@@ -212,7 +208,7 @@ func (b *rowBuilder) fail(code api.TaskErrorCode, format string, arguments ...an
 }
 
 func (b *rowBuilder) addObject(path string, pinned *metadatapb.PinnedObject) {
-	b.objects, b.task.Row.Paths = append(b.objects, pinned.StripForTask()), append(b.task.Row.Paths, path)
+	b.objects, b.task.Row.Paths = append(b.objects, pinned), append(b.task.Row.Paths, path)
 	b.keysSize += len(pinned.Key)
 }
 
