@@ -35,7 +35,8 @@ func CheckObjects(ctx context.Context, objects *object.Service, plan *jobpb.Plan
 	group.SetLimit(maxConcurrentCheckCount)
 	for _, pair := range pairs {
 		group.Go(func() error {
-			return job.CatchPanic(func() error { return checkPair(&objectReader{ctx: ctx, objects: objects, plan: plan}, pair.Index, pair.Data) })
+			reader := &objectReader{ctx: ctx, objects: objects, plan: plan}
+			return job.CatchPanic(func() error { return checkPair(reader, pair.Index, pair.Data) })
 		})
 	}
 	return group.Wait()
