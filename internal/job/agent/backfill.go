@@ -70,7 +70,8 @@ func (a *allocator) chooseBackfillJob(waiting *jobState, jobs map[string]*jobSta
 		if !a.fitsCapacity(j) || !a.isRunnable(j, jobs) || !a.precedes(j, first) {
 			continue
 		}
-		if (j.meanDuration > 0 || a.precedesInFairOrder(j, waiting)) && a.isBlockedByLongTasks(waiting, j) {
+		// A job without a finished task may be long, so it overtakes only if the fair order does not put it later.
+		if (j.meanDuration > 0 || !a.precedesInFairOrder(waiting, j)) && a.isBlockedByLongTasks(waiting, j) {
 			first = j
 		}
 	}

@@ -140,7 +140,7 @@ func TestNewJobsOvertakeAReservationBehindALongTaskThatHasOvertaken(t *testing.T
 			if !startsBeforeTheWait {
 				slices.Reverse(order)
 			}
-			first, second := addTasks(1, 1, order[0]), addTasks(1, 1, order[1])
+			first, second := addTasks(4, 1, order[0]), addTasks(5, 1, order[1])
 			for range 4 {
 				f.finishTask(busy)
 			}
