@@ -31,3 +31,8 @@ One pair of cases cannot be separated. Other maps before the same reducer, witho
 
 A job with `--group-by-key` and `--publish` scans its map results once more, before its first group's file. An index without its data costs a lookup in the snapshot for each batch, and in a reducer one scan of the earlier stages' results for the whole stage, of which the scheduler keeps 16 bytes a file.
 Other files cost a look at their suffix. None of this was timed.
+
+## Two leads, explained by reading
+
+- **`job rm` can change the verdict.** A job's results show every input of a group, and a file's provenance only the first. So an unselected group's file that has lost only a later input is named while its job exists, and stands after its removal. That is the price of "all inputs of a group" above.
+- **Indexes under `--split`.** A split job takes no sidecars. An index that its pieces publish is [compared with its data](bugs/n349-index-of-another-version.md) like any other when a later task gets both.
