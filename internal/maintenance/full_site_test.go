@@ -2,6 +2,7 @@ package maintenance_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/node"
@@ -43,6 +45,31 @@ func TestRestoreLinksMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
 	f.waitUntil(func(c *assert.CollectT) {
 		status := f.readRecoveryStatus(c)
 		assert.False(c, status.Checking || status.UnreadableCount > 0)
+	})
+}
+
+// The objects stay readable in west, so repair copies them again, and the check links none.
+func TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
+	f, directory := newFixtureWithCapacity(t, 2, 3, maintenance.Config{}), t.TempDir()
+	f.runWithoutHedges(func() { f.putLargeObjects(2) })
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	f.applyChange((*topology.Administrator).DrainNode, "east-storage-1", api.ChangeRequest{})
+	f.applyChange((*topology.Administrator).RemoveNode, "east-storage-1", api.ChangeRequest{})
+	f.StopNode("east-storage-1")
+	// A copy that is made before the shards take writes is not linked, and would take the only free space.
+	f.StopNode("east-storage-2")
+	f.restoreAllGroups(directory)
+	f.waitUntil(func(c *assert.CollectT) {
+		assert.NotContains(c, strings.Join(f.readStatus().Problems, "; "), "joining replicas")
+	})
+	f.StartNode("east-storage-2")
+	f.waitUntil(func(c *assert.CollectT) {
+		for index := range 2 {
+			assert.True(c, slices.ContainsFunc(f.getBlob(fmt.Sprint(index)).Copies, func(stored *blobpb.Copy) bool {
+				return rpc.NodeID(stored.Node) == rpc.ComputeNodeID("east-storage-2")
+			}), "object %d has no copy in east", index)
+		}
 	})
 }
 

@@ -4,6 +4,7 @@ package maintenance
 
 import (
 	"context"
+	"slices"
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
@@ -33,20 +34,22 @@ func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *
 			after = &blobpb.WriteID{Shard: after.Shard + 1}
 			continue
 		}
-		copies := make([]*blobpb.Copy, len(stored))
-		for index := range stored {
-			copies[index] = w.makeLocalCopy(stored[index].ID)
-		}
 		// The check takes note of a new epoch, which is when copies become kept.
 		if err := w.checkShards(ctx, []*blobpb.WriteID{stored[0].ID}); err != nil {
 			return nil, err
+		}
+		last, pageCount := stored[len(stored)-1].ID, len(stored)
+		stored = slices.DeleteFunc(stored, func(info blob.CopyInfo) bool { return !w.marks.isKept(info.ID) })
+		copies := make([]*blobpb.Copy, len(stored))
+		for index := range stored {
+			copies[index] = w.makeLocalCopy(stored[index].ID)
 		}
 		statuses, err := w.objects.Metadata.ClassifyCopiesByMajority(ctx, copies)
 		if err != nil {
 			return nil, err
 		}
 		for index, info := range stored {
-			if after, examinedCount = info.ID, examinedCount+1; statuses[index] != metadatapb.CopyStatus_COPY_STATUS_REFERENCED && w.marks.isKept(info.ID) {
+			if statuses[index] != metadatapb.CopyStatus_COPY_STATUS_REFERENCED {
 				switch checksum, encoded, err := w.store.ReadHeader(info.ID); {
 				case blob.IsDamage(err):
 					page.DamagedCount++
@@ -61,10 +64,14 @@ func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *
 					page.Blobs, size = append(page.Blobs, &blobpb.Blob{Id: info.ID, Size: info.Size, Checksum: checksum, Copies: copies[index : index+1]}), size+info.Size
 				}
 			}
-			if len(page.Blobs) == maxKeptPageCount || size >= maxKeptPageBytes || examinedCount == maxKeptExaminedCount {
-				page.Next = after
+			if len(page.Blobs) == maxKeptPageCount || size >= maxKeptPageBytes {
+				page.Next = info.ID
 				return page, nil
 			}
+		}
+		if after, examinedCount = last, examinedCount+pageCount; examinedCount >= maxKeptExaminedCount {
+			page.Next = after
+			return page, nil
 		}
 	}
 	return page, nil

@@ -69,8 +69,11 @@ func (c *sharedCopy) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// Verify checks one chunk.
+// Verify checks one chunk. An empty copy has none.
 func (c *sharedCopy) Verify(ctx context.Context, offset, length int64) error {
+	if length == 0 {
+		return nil
+	}
 	return readFile(c.file.getFile(""), func(content *io.SectionReader) error {
 		var writer checksumWriter
 		_, err := io.Copy(contextio.NewWriter(ctx, &writer), io.NewSectionReader(content, offset, length))

@@ -43,6 +43,11 @@ func TestTables(t *testing.T) {
 				return len(f.listKeys(jobplan.SharedBucket, f.getRecord(status.ID).Plan.Table.Key)) == 0
 			})
 		},
+		"many objects with an empty one": func(f *fixture) {
+			f.putNumbers(20)
+			f.putObjects(map[string]string{"in/_SUCCESS": ""})
+			require.Equal(f, "21 80\n", f.runJob(f.newTableSpec("files\n@in/\n", mapPhase(`echo $(ls "$files" | wc -l) $(cat "$files"/* | wc -c)`))))
+		},
 		"a cell is data": func(f *fixture) {
 			f.putObjects(map[string]string{"a[1] $(b)*{c,d}.txt": "literal\n"})
 			cells := []string{`$(touch x); "q" '`, "two\nlines", "-n", " spaces ", "*", "`id`\\", "a=b", "é\t;", "() { :; }"}

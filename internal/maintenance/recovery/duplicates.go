@@ -1,18 +1,40 @@
 package recovery
 
 // A relink or a repair after a restore makes a copy that the site already has as a kept one. On full nodes those
-// duplicates would take the space that the remaining relinks need, which in turn keep the kept copies from being deleted.
+// duplicates would take the space that the remaining relinks, the repairs and the salvage need, which in turn keep the kept copies from being deleted.
 
 import (
 	"context"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
+	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/rpc"
 )
+
+// A node counts as nearly full with less than its capacity divided by minFreeSpaceDivisor.
+const minFreeSpaceDivisor = 4
+
+// deleteDuplicatesIfDue covers the nearly full nodes, also after the check of the restore has ended. A node without
+// kept copies only reads its index for that.
+func (c *shardChecker) deleteDuplicatesIfDue(ctx context.Context, state *metadatapb.RecoveryState) error {
+	startTime, member := time.Now(), c.objects.Member
+	if state.RestoreCount == 0 || startTime.Before(c.dueTime) {
+		return nil
+	}
+	nodes, _ := c.listStorageNodes()
+	nodes = slices.DeleteFunc(nodes, func(node rpc.NodeID) bool {
+		status := member.GetNodeStatus(node)
+		return status.GetFreeBytes() >= status.GetCapacityBytes()/minFreeSpaceDivisor
+	})
+	err := c.deleteDuplicateCopies(ctx, nodes)
+	c.dueTime = time.Now().Add(checkIdleRatio * time.Since(startTime))
+	return err
+}
 
 // deleteDuplicateCopies covers all shards, since they share the nodes' space.
 func (c *shardChecker) deleteDuplicateCopies(ctx context.Context, nodes []rpc.NodeID) error {

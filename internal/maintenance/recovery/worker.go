@@ -50,6 +50,7 @@ func StartWorker(objects *object.Service, isShardLeader func(shardID uint32) boo
 	monitor := &retentionMonitor{member: objects.Member, records: objects.Metadata, logger: logger}
 	monitor.losses.RepairDelay = repairDelay
 	runAsLeader(decidingShard, monitor.checkBackups)
+	runAsLeader(decidingShard, (&shardChecker{Worker: w}).deleteDuplicatesIfDue)
 	for shardID := range objects.Metadata.GetShardCount() {
 		runAsLeader(shardID, (&shardChecker{Worker: w, shardID: shardID}).checkIfDue)
 	}
