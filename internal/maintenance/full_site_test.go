@@ -50,8 +50,8 @@ func TestRestoreLinksMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
 
 // The objects stay readable in west, so repair copies them again, and the check links none.
 func TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
-	f, directory := newFixtureWithCapacity(t, 2, 3, maintenance.Config{}), t.TempDir()
-	f.runWithoutHedges(func() { f.putLargeObjects(2) })
+	f, directory := newFixtureWithCapacity(t, 2, 7, maintenance.Config{}), t.TempDir()
+	f.runWithoutHedges(func() { f.putLargeObjects(4) })
 	_, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
 	f.applyChange((*topology.Administrator).DrainNode, "east-storage-1", api.ChangeRequest{})
@@ -65,7 +65,7 @@ func TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
 	})
 	f.StartNode("east-storage-2")
 	f.waitUntil(func(c *assert.CollectT) {
-		for index := range 2 {
+		for index := range 4 {
 			assert.True(c, slices.ContainsFunc(f.getBlob(fmt.Sprint(index)).Copies, func(stored *blobpb.Copy) bool {
 				return rpc.NodeID(stored.Node) == rpc.ComputeNodeID("east-storage-2")
 			}), "object %d has no copy in east", index)

@@ -38,7 +38,8 @@ func TestUserEvictsNoRecordOfAUserWithFewer(t *testing.T) {
 	matches, err := l.FindRecords(t.Context(), &auditpb.Query{Bucket: "runs", Key: "bob/", IsPrefix: true, Limit: 10})
 	require.NoError(t, err)
 	require.Len(t, matches.Records, 5)
-	require.Empty(t, matches.Warnings)
+	require.Len(t, matches.Warnings, 1, "an evicted record of another user may have replaced these keys")
+	require.Contains(t, matches.Warnings[0], "evicted")
 }
 
 func TestUserWhoOverflowsTheBufferDropsNoRecordOfAnother(t *testing.T) {

@@ -58,7 +58,8 @@ func (l *losses) addRecord(record *auditpb.Record) bool {
 	return unixMs != nil
 }
 
-// addWarnings names the losses in the period that matches covers. A query without a start asks only for the retained records.
+// addWarnings names the losses in the period that matches covers. A query without a start asks only for the
+// retained records, so it covers the time since its first match. Another user's later record may have been evicted.
 func (l *losses) addWarnings(query *auditpb.Query, matches *auditpb.Matches) {
 	startUnixMs := max(query.SinceUnixMs, 1)
 	if matches.IsTruncated && len(matches.Records) > 0 {
@@ -72,7 +73,7 @@ func (l *losses) addWarnings(query *auditpb.Query, matches *auditpb.Matches) {
 	addWarning("it dropped records until %s, because its disk did not accept them", l.droppedUnixMs)
 	addWarning("its records until %s were moved or deleted from its audit directory; a later --since excludes them",
 		l.removedUnixMs)
-	if query.SinceUnixMs > 0 {
+	if query.SinceUnixMs > 0 || len(matches.Records) > 0 && matches.Records[0].UnixMs < l.evictedUnixMs {
 		addWarning("it evicted records until %s, to stay within --audit-capacity", l.evictedUnixMs)
 	}
 }
