@@ -51,7 +51,7 @@ Intact inputs pay nothing. The price is that a reader of only the pipe's start, 
 - The runner decodes a small gzip input before the task, and gives the output to the gzip filter. The main job thus decodes once, and is never traced.
 - Data after a gzip member is damage unless it is zeros, although gzip only warns: it is also what a corrupt header of the next member looks like.
 
-A file from `zstd --patch-from` counts as corrupt, [unless zstd applies it](bugs/n391-zstd-patch-counts-as-damaged.md). The decoder reports a match offset beyond its history, as it does for a corrupt offset, and the checksum needs the absent reference.
+A file from `zstd --patch-from` fails as corrupt ([N391](bugs/n391-zstd-patch-counts-as-damaged.md)). The decoder reports a match offset beyond its history, as it does for a corrupt offset, and the checksum needs the absent reference.
 Accepting that error would pass corrupt files, so the false failure stays.
 
 ## What went wrong

@@ -6,9 +6,9 @@
 
 **Cause.** From outside, that worker looks like one with a timer and an unflushed answer. It got the end of stdin, and exited there, as the protocol demands.
 
-**Fix.** The outcome tells the two apart: an unflushed answer arrives at the exit. If nothing does, or a failure, which a second tester got from a worker that cancels its task there, the task runs again, and that sandbox no longer closes stdin beside a timer.
+**First fix** (b8318acc). An unflushed answer arrives at the exit. If nothing did, or a failure, which a second tester got from a worker that cancels its task there, the task ran again with stdin left open.
+That cost such a worker about 5 s and one start in each sandbox, and still trusted status 0.
 
-**Cost.** Such a worker loses about 5 s and one start in each sandbox. One with a timer that never answers, or does not flush and has had a failed task, waits for `--timeout`, as in version 4.
-A worker that finishes its task first gets a needless note to flush.
+**Fix.** A worker with a timer keeps its stdin ([N1160](n1160-end-of-stdin-truncates-a-task.md)).
 
 **Test.** `TestTaskThatSleepsBesideTheReaderOfStdinSucceeds` and `TestTaskThatTheEndOfStdinCancelsSucceeds`.

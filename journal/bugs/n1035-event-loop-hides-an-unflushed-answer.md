@@ -1,4 +1,4 @@
-# N1035: an event loop hides an unflushed answer
+# N1035: an event loop hides an unflushed answer (open)
 
 **Found by** a model tester of the fix of N845. Version 4 has it too.
 
@@ -6,9 +6,9 @@
 
 **Cause.** Only a thread in `read` counts as waiting for stdin.
 
-**Fix.** So does one in `epoll`, `poll` or `select` that waits for stdin's input. The runner reads those descriptors from `fdinfo` or from the worker's memory.
-Such a thread counts as having a timer, so the worker must be idle for 5 s, and the rerun of [N1032](n1032-idle-task-loses-stdin.md) undoes a wrong finding.
+**Tried and undone** (a1be8932). So does one in `epoll`, `poll` or `select` that waits for stdin's input. The runner reads those descriptors from `fdinfo` or from the worker's memory.
+Such a thread counts as having a timer, so the worker must be idle for 5 s, and the rerun of [N1032](n1032-idle-task-loses-stdin.md) was to undo a wrong finding.
 
-**Cost.** An event loop watches stdin during its tasks too. A right worker whose task is idle for over 5 s loses that time and one start in each sandbox, or gets a needless note to flush.
+An event loop watches stdin during its tasks too, so a task that waited for 5 s lost it, and could commit a truncated output ([N1160](n1160-end-of-stdin-truncates-a-task.md)).
 
-**Test.** `TestUnflushedAnswerOfAnEventLoopArrives`, `TestTaskThatSleepsInTheEventLoopOfStdinSucceeds`.
+**Tests.** `TestKnownBugUnflushedAnswerOfAnEventLoopNeverArrives`, `TestTaskThatSleepsInTheEventLoopOfStdinSucceeds`.

@@ -1,4 +1,4 @@
-# N1121: Python and R failed before `head`
+# N1121: Python and R fail before `head` (open)
 
 **Found by** a model developer, who ran about 130 commands of genomics users as tasks and in plain bash.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Only the status 141 counted as a stop by SIGPIPE. These interpreters turn the signal into an error, and a wrapper reports its child's end with a status of its own.
 
-**Fix.** The tracer sees SIGPIPE even if it is ignored. A failure passes if the process got it while its stdout had no reader, and has then only shut down: it is Python, R or Node.js, has used at most 1 s of CPU time, and has forked nothing but R's `rm`.
+**Tried and undone** (4de21693). The tracer sees SIGPIPE even if it is ignored. A failure passes if the process got it while its stdout had no reader, and has then only shut down: it is Python, R or Node.js, has used at most 1 s of CPU time, and has forked nothing but R's `rm`.
 A wrapper passes if its last child has ended so, or by SIGPIPE, at the same pipe, and no other child has failed. Crashes and damaged inputs count as before.
 
 The shell knows only statuses. So the first such exit creates a marker file, after which `_mb_check` leaves the verdict on a failed program to the runner. Every other task stops at its failure as before.
@@ -17,10 +17,15 @@ The shell knows only statuses. So the first such exit creates a marker file, aft
 | Pass any failure after a SIGPIPE (the first version) | A JVM, or Python's `logging`, goes on after EPIPE, and may fail for another reason an hour later |
 | Replace the status with 141 | `PIPESTATUS` would differ from bash's, and it needs a stop at each system call |
 
-**Cost.** A Python program that handles EPIPE, and fails for another reason within that second, passes. It has got further than a program that SIGPIPE ends.
-Other programs that fail after EPIPE, such as `make` and Rust's, still need `{ PROGRAM || true; } | head`.
+**Why it was undone.** A model tester of that fix got three wrong answers (N1163):
 
-**Test.** `TestProgramThatFailsAtAClosedStdoutPasses`, `TestClosedStdoutExcusesNoOtherFailure`.
+- `python3 count.py 2>&1 | head -1` passed in 26 of 30 tasks after a `JSONDecodeError`. The SIGPIPE came from printing the traceback, so it was the failure's effect, not its cause.
+- `xargs` stopped at a child's SIGPIPE from another pipe, skipped two of three items, and passed.
+- A wrapper that worked for 3 s after its child's SIGPIPE, and then failed, passed.
+
+Comparing the descriptors and bounding a wrapper's CPU time would close these three, but the rule would still guess a failure's cause from its timing. What is not proven counts against the task.
+
+**Tests.** `TestKnownBugProgramThatFailsAtAClosedStdoutFailsItsTask`, `TestSIGPIPEExcusesNoOtherFailure`.
 
 ## The other differences of that comparison
 

@@ -13,12 +13,12 @@
 
 **Cause.** The checks are shell functions and groups, and bash treats them as the command's own.
 
-**Fix.** The submission is refused if such a trap has an action that does more than print to stderr or exit, or if `$BASH_SUBSHELL` stands beside a background subshell or pipeline.
+**Fix.** The submission is refused if such a trap has an action that does more than print to stderr, or if `$BASH_SUBSHELL` stands beside a background subshell or pipeline.
 Refusing every ERR trap would stop the many commands whose trap only cleans up under `set -e`. Hiding the checks from it is not possible: the only syntax for that also disables
 the trap and `set -e` inside the stage; see [N183](n183-checks-ran-the-err-trap.md).
 
-The first test of an action refused harmless ones: a function that exits or only prints to stderr, a group, and `echo ... >&2 && exit 1`. It now follows those.
+Accepting actions that exit, and following functions, gave wrong answers ([N1162](n1162-exiting-trap-runs-for-a-check.md)).
 
-**Still open.** `declare -f` prints the checks, and must stay allowed for `bash -c "$(declare -f f); f"`. `$LINENO` in a substitution mostly goes into a message. The last two forms above are as they were.
+**Still open.** `declare -f` prints the checks, and must stay allowed for `bash -c "$(declare -f f); f"`. `$LINENO` in a substitution mostly goes into a message. `jobs` prints the redirection of [N1052](n1052-kill-misses-a-new-job.md), without which a `kill` can miss its job. The last two forms above are as they were.
 
 **Tests.** `TestCommandThatTheChecksWouldChangeIsRefused`, `TestKnownBugIntrospectionSeesTheChecks`.

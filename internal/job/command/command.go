@@ -69,7 +69,7 @@ func (x *executor) Run(e *sandbox.Execution) (outcome sandbox.Outcome, err error
 	if err != nil {
 		return outcome, err
 	}
-	outcome.Failure = x.findFailure(e, result.Exits, isDeclined, result.IsInterpreted)
+	outcome.Failure = x.findFailure(e, result.Exits, isDeclined)
 	outcome.HasTestedFailure = x.checker != nil && x.checker.HasTestedFailure()
 	if outcome.Failure != nil && (result.IsInterpreted || e.HasDelegated()) {
 		e.RequireRerun()
@@ -124,14 +124,12 @@ func (x *executor) describeMissingBash(e *sandbox.Execution) *sandboxpb.Failure 
 }
 
 // findFailure returns why the command has failed, or nil. exits has bash if isBash is set, and otherwise the stages of a plain pipeline.
-func (x *executor) findFailure(e *sandbox.Execution, exits []sandbox.Exit, isBash, isInterpreted bool) (failure *sandboxpb.Failure) {
+func (x *executor) findFailure(e *sandbox.Execution, exits []sandbox.Exit, isBash bool) (failure *sandboxpb.Failure) {
 	var bash sandbox.Exit
 	for _, exit := range exits {
-		// The interpreter may have run several pipelines, and bash repeats its failures.
-		hasStopped := !isInterpreted && x.checker.HasStoppedAtClosedStdout(exit.Index)
 		if isBash {
 			bash = exit
-		} else if failure == nil && !hasStopped && !x.command.StagePassed(exit.Index, exit.Name, exit.Status) {
+		} else if failure == nil && !x.command.StagePassed(exit.Index, exit.Name, exit.Status) {
 			failure = describeExit(exit)
 		}
 	}

@@ -165,22 +165,18 @@ func TestCommandThatTestsTheDamageKeepsItsOutcome(t *testing.T) {
 	}
 }
 
-func TestZstdProvesItsPatchIntact(t *testing.T) {
+func TestReferenceOptionOfZstdHidesNoDamage(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
-	s.requirePrograms("zstd")
+	s.requirePrograms("zstd", "bgzip")
 	const reference = "seq 5000 >old; "
-	patch := s.generateData(reference+"sed 1d old >new; zstd -q -c --patch-from old new", nil)
-	for _, command := range []string{
-		"zstd -d --patch-from old /input/a.zst -o new; wc -l <new", "zstd -df --patch-from=old /input/a.zst -o new; wc -l <new",
-		"zstd -d --patch-from=old | wc -l", "cat | unzstd -c -D old | wc -l", "sh -c 'zstd -dc --patch-from old /input/a.zst | wc -l'",
-	} {
-		s.requireTaskOutput(newNamedTask(reference+command, "a.zst", patch), "4999\n")
-	}
-	withGarbage := append(slices.Clone(patch), "other data"...)
-	for _, command := range []string{"zstd -dcf --patch-from old", "zstdcat --patch-from old", "sh -c 'zstd -d --patch-from old | wc -l'"} {
-		_, failure := s.runTask(newNamedTask(reference+command, "a.zst", withGarbage))
-		require.NotNil(t, failure, command)
+	bgzf := s.generateData("seq 100000 | bgzip", nil)
+	s.requireDamage(newNamedTask(reference+"zstd -dc -D old /input/a.gz | wc -l", "a.gz", bgzf[:len(bgzf)-bgzfMarkerBytes]), "/input/a.gz")
+	frame := s.generateData("seq 1000 | zstd", nil)
+	truncated := slices.Concat(frame, frame[:len(frame)/2])
+	s.requireDamage(newNamedTask("echo a | zstd >new.zst; zstd -dc --patch-from /input/a.zst new.zst", "a.zst", truncated), "/input/a.zst")
+	for _, options := range []string{"-dcfD old", "-dcfT0 -D old"} {
+		s.requireDamage(newNamedTask(reference+"zstd "+options+" /input/a.zst | wc -l", "a.zst", slices.Concat(frame, frame[:2])), "/input/a.zst")
 	}
 }
 

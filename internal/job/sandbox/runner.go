@@ -62,8 +62,6 @@ type Runner struct {
 	// stdoutPipe[0] is -1 once the node has taken it over.
 	stdoutPipe, stderrPipe [2]int
 	hasPipes               bool
-	// hasAsynchronousWorker is set once a worker with a timer has met the end of stdin, and has exited without an answer.
-	hasAsynchronousWorker bool
 }
 
 // serveTasks is the runner's main function. Its return kills everything in the sandbox.

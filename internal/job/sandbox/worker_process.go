@@ -52,8 +52,6 @@ type workerProcess struct {
 	residentBytes   int64
 	measurementCost time.Duration
 	stall           stallDetector
-	// hasClosedStdinBesideTimer is set if stall has ended stdin while a thread could still wake by itself.
-	hasClosedStdinBesideTimer bool
 }
 
 func newWorkerProcess(server *workerServer, e *Execution, first *workerTask) (w *workerProcess, err error) {
@@ -89,10 +87,6 @@ func (w *workerProcess) serve() error {
 	}
 	signalAll(unix.SIGKILL)
 	w.hasEnded = true
-	if w.task != nil && w.hasClosedStdinBesideTimer && len(w.pipes.printed) == 0 && e.limitFailure == nil {
-		// No answer was in a buffer, so the timer may have been that of the task. It runs again with an open stdin.
-		w.isVoid, w.server.hasAsynchronousWorker = true, true
-	}
 	return err
 }
 
@@ -195,10 +189,8 @@ func (w *workerProcess) checkProgress() (err error) {
 	case w.server.batch != nil && age > max(maxBatchedTaskDuration, w.startDuration):
 		w.isVoid = true
 	case w.pipes.stdin >= 0 && w.stall.isWaitingForStdin(w.pipes.stdin) && !w.pipes.hasUnreadStdout():
-		if hasTimer := w.stall.last.hasTimer; !hasTimer || !w.server.hasAsynchronousWorker {
-			err, w.hasClosedStdinBesideTimer = w.observeOrder(), hasTimer
-			w.pipes.closeStdin()
-		}
+		err = w.observeOrder()
+		w.pipes.closeStdin()
 	}
 	return err
 }
@@ -245,12 +237,8 @@ func (w *workerProcess) serveTask() (isAlive bool, err error) {
 	reply, output := &sandboxpb.Reply{Failure: reported}, noWorkerOutput
 	if violation == nil {
 		reply.Reads = w.takeReads()
-		if reported != nil && w.hasClosedStdinBesideTimer {
-			// The end of stdin may have cancelled the task.
-			w.isVoid, w.server.hasAsynchronousWorker = true, true
-		}
 		// The last failure may have left the worker broken.
-		if w.isVoid = w.isVoid || reported != nil && w.hasFailedTask && w.server.isRestartDue(); w.isVoid {
+		if w.isVoid = reported != nil && w.hasFailedTask && w.server.isRestartDue(); w.isVoid {
 			return false, nil
 		}
 		w.hasFailedTask = reported != nil

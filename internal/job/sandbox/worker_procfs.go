@@ -3,10 +3,8 @@ package sandbox
 import (
 	"bytes"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,64 +35,32 @@ func takePeakMemory(names []string) (peakBytes, residentBytes int64) {
 	return peakBytes, residentBytes
 }
 
-const (
-	// A worker with a thread that wakes by itself, as every JVM has, is stalled once it has been idle for minIdleDuration.
-	minIdleDuration = 5 * time.Second
-	// maxIdleCPUTime is what its timers may use in that period.
-	maxIdleCPUTime = 100 * time.Millisecond
-)
-
 // stallDetector finds a worker that waits for its next task while the runner waits for its answer, as one does that
-// leaves the answer in a buffer. The end of stdin makes it exit and flush. A wrong finding costs a new worker, and may repeat the task.
+// leaves the answer in a buffer. The end of stdin makes it exit and flush. A wrong finding costs only a new worker.
 type stallDetector struct {
-	last blockedCalls
-	// The readers of stdin have not moved since idleStart, when the worker had used idleCPUTime.
-	idleReads   string
-	idleStart   time.Time
-	idleCPUTime time.Duration
-}
-
-// blockedCalls describes the system calls of a worker's threads. Any progress of a thread changes its part.
-type blockedCalls struct {
-	// stdinReads has the threads that read stdin, and all has those that cannot wake by themselves too.
-	stdinReads, all string
-	// hasTimer is set if a thread is in any other call, or waits for stdin among other events.
-	hasTimer, hasRunningThread bool
-	cpuTime                    time.Duration
+	// lastCalls are the system calls in which the threads were blocked at the last check.
+	lastCalls string
 }
 
 // isWaitingForStdin is called at each check of the limits. stdin is the runner's end of that pipe.
 func (d *stallDetector) isWaitingForStdin(stdin int) bool {
-	var calls blockedCalls
+	var calls string
 	_ = runPrivileged(func() error {
 		calls = listBlockedCalls(readDescriptorName(1, stdin))
 		return nil
 	})
-	return d.recordCalls(calls, time.Now())
+	isUnchanged := calls != "" && calls == d.lastCalls
+	d.lastCalls = calls
+	return isUnchanged
 }
 
-func (d *stallDetector) recordCalls(calls blockedCalls, now time.Time) (isStalled bool) {
-	last := d.last
-	// An event loop that waits for a core after its timer is in no call, and has not moved.
-	hasMoved := calls.stdinReads != d.idleReads && (calls.stdinReads != "" || !calls.hasRunningThread)
-	if d.last = calls; hasMoved || (calls.cpuTime-d.idleCPUTime).Abs() > maxIdleCPUTime {
-		d.idleReads, d.idleStart, d.idleCPUTime = calls.stdinReads, now, calls.cpuTime
-	}
-	switch {
-	case calls.stdinReads == "" || calls.hasRunningThread:
-		return false
-	case calls.hasTimer:
-		return now.Sub(d.idleStart) >= minIdleDuration
-	}
-	return calls == last
-}
-
-// listBlockedCalls takes the name in /proc of the worker's stdin.
-func listBlockedCalls(stdinName string) (calls blockedCalls) {
+// listBlockedCalls returns "" unless a thread reads the pipe with stdinName, and no other can wake by itself.
+// A timer or an event loop may belong to a task that still runs, and that the end of stdin would cut short.
+func listBlockedCalls(stdinName string) string {
+	var calls strings.Builder
 	var buffer procBuffer
-	var usage processUsage
+	readsStdin := false
 	for _, pid := range listProcessIDs() {
-		usage.addStat(strconv.Itoa(pid))
 		directory := "/proc/" + strconv.Itoa(pid) + "/task/"
 		threads, _ := listPath(directory)
 		for _, thread := range threads {
@@ -103,30 +69,27 @@ func listBlockedCalls(stdinName string) (calls blockedCalls) {
 			fields := strings.Fields(call)
 			if len(fields) <= timeoutField {
 				// A zombie is in no call either.
-				calls.hasRunningThread = calls.hasRunningThread || !bytes.Contains(buffer.read(directory+thread+"/status"), []byte("\nState:\tZ"))
-				continue
+				if bytes.Contains(buffer.read(directory+thread+"/status"), []byte("\nState:\tZ")) {
+					continue
+				}
+				return ""
 			}
-			readsStdin := false
 			switch number, _ := strconv.Atoi(fields[0]); {
 			case number == unix.SYS_READ:
 				descriptor, _ := strconv.ParseInt(fields[1], 0, 32)
-				readsStdin = readDescriptorName(pid, int(descriptor)) == stdinName
+				readsStdin = readsStdin || readDescriptorName(pid, int(descriptor)) == stdinName
 			case number == unix.SYS_WAIT4, number == unix.SYS_WAITID:
 			case number == unix.SYS_FUTEX && fields[timeoutField] == "0x0":
 			default:
-				// An event loop also wakes for its timers, so its context switches show no progress.
-				isStdin := func(descriptor int) bool { return readDescriptorName(pid, descriptor) == stdinName }
-				if calls.hasTimer = true; slices.ContainsFunc(listAwaitedDescriptors(pid, number, fields[1:]), isStdin) {
-					calls.stdinReads += thread + " waits "
-				}
-				continue
+				return ""
 			}
-			call += strconv.FormatInt(parseField(buffer.read(directory+thread+"/status"), "\nvoluntary_ctxt_switches:"), 10)
-			if calls.all += call; readsStdin {
-				calls.stdinReads += call
-			}
+			// Any progress between two checks changes this count.
+			switchCount := parseField(buffer.read(directory+thread+"/status"), "\nvoluntary_ctxt_switches:")
+			calls.WriteString(call + strconv.FormatInt(switchCount, 10))
 		}
 	}
-	calls.cpuTime = usage.cpuTime
-	return calls
+	if !readsStdin {
+		return ""
+	}
+	return calls.String()
 }

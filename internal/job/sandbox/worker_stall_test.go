@@ -5,17 +5,22 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/api"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-func TestUnflushedAnswerOfAWorkerWithATimerArrives(t *testing.T) {
+const unflushedAnswerTimeout = 15 * time.Second
+
+func TestKnownBugUnflushedAnswerOfAWorkerWithATimerNeverArrives(t *testing.T) {
 	t.Parallel()
 	w := newFixture(t, Config{}).newWorker(Spec{
 		Environment: []string{"START=threading.Thread(target=time.sleep, args=(3600,), daemon=True).start()"},
+		Limits:      Limits{Timeout: unflushedAnswerTimeout},
 	})
 	w.command = `python3 -c "$(sed 's/, flush=True//' worker.py)"`
-	result := w.runAlone("pass", textInput)
-	require.Nil(t, result.Failure)
-	require.Contains(t, string(result.Stderr), unflushedAnswerNote)
+	failure := w.runAlone("pass", textInput).Failure
+	testenv.ExpectBugIf(t, "N845", failure != nil && failure.Code == api.Timeout, "the task has waited for its timeout")
 }
 
 func TestTaskThatSleepsBesideTheReaderOfStdinSucceeds(t *testing.T) {
@@ -57,28 +62,19 @@ func TestUnflushedAnswerOfAWorkerWithAZombieArrives(t *testing.T) {
 	require.Contains(t, string(result.Stderr), unflushedAnswerNote)
 }
 
-func TestUnflushedAnswerOfAnEventLoopArrives(t *testing.T) {
+func TestKnownBugUnflushedAnswerOfAnEventLoopNeverArrives(t *testing.T) {
 	t.Parallel()
-	// The timeout wakes each loop far more often than minIdleDuration.
-	for _, selector := range []string{"EpollSelector", "PollSelector", "SelectSelector"} {
-		t.Run(selector, func(t *testing.T) {
-			t.Parallel()
-			w := newFixture(t, Config{}).newWorker(Spec{})
-			w.command = `python3 -c '
-import json, os, selectors, sys
-selector = selectors.` + selector + `()
-selector.register(os.pipe()[0], selectors.EVENT_READ)
-selector.register(os.dup2(0, 70), selectors.EVENT_READ)
-while True:
-    if selector.select(1):
-        task = json.loads(sys.stdin.readline() or sys.exit())
-        open(task["output_file"], "w").close()
-        print(json.dumps({"id": task["id"], "status": 0}))'`
-			result := w.runAlone("pass", textInput)
-			require.Nil(t, result.Failure)
-			require.Contains(t, string(result.Stderr), unflushedAnswerNote)
-		})
-	}
+	w := newFixture(t, Config{}).newWorker(Spec{Limits: Limits{Timeout: unflushedAnswerTimeout}})
+	w.command = `python3 -c '
+import json, select, sys
+poller = select.epoll()
+poller.register(0, select.EPOLLIN)
+while poller.poll() and (line := sys.stdin.readline()):
+    task = json.loads(line)
+    open(task["output_file"], "w").close()
+    print(json.dumps({"id": task["id"], "status": 0}))'`
+	failure := w.runAlone("pass", textInput).Failure
+	testenv.ExpectBugIf(t, "N1035", failure != nil && failure.Code == api.Timeout, "the task has waited for its timeout")
 }
 
 func TestTaskThatSleepsInTheEventLoopOfStdinSucceeds(t *testing.T) {
@@ -99,24 +95,26 @@ asyncio.run(main())'`
 	require.Nil(t, w.runAlone("pass", textInput).Failure)
 }
 
-func TestWorkerWithATimerIsStalledOnlyWhileItIsIdle(t *testing.T) {
-	var detector stallDetector
-	now, calls := time.Now(), blockedCalls{stdinReads: "read", hasTimer: true}
-	isStalledAfter := func(duration time.Duration) bool {
-		now = now.Add(duration)
-		return detector.recordCalls(calls, now)
+func TestTaskThatTheEndOfStdinWouldTruncateIsComplete(t *testing.T) {
+	t.Parallel()
+	for name, waitForStdin := range map[string]string{"read": "pass", "select": "select.select([0], [], [])"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newFixture(t, Config{}).newWorker(Spec{})
+			w.command = `python3 -c '
+import json, select, sys, threading
+shutdown = threading.Event()
+def run_task(task):
+    with open(task["output_file"], "w") as output:
+        output.write("a\n" if shutdown.wait(8) else "a\nb\n")
+    print(json.dumps({"id": task["id"], "status": 0}), flush=True)
+for line in sys.stdin:
+    threading.Thread(target=run_task, args=(json.loads(line),)).start()
+    ` + waitForStdin + `
+shutdown.set()'`
+			result := w.runAlone("pass", textInput)
+			require.Nil(t, result.Failure)
+			require.Equal(t, "a\nb\n", string(result.Stdout))
+		})
 	}
-	require.False(t, isStalledAfter(0))
-	require.False(t, isStalledAfter(minIdleDuration/2))
-	calls.cpuTime = 2 * maxIdleCPUTime
-	require.False(t, isStalledAfter(minIdleDuration), "another thread works")
-	calls.hasRunningThread = true
-	require.False(t, isStalledAfter(minIdleDuration), "another thread waits for a core")
-	calls.stdinReads = ""
-	require.False(t, isStalledAfter(0), "the event loop waits for a core")
-	calls.stdinReads, calls.hasRunningThread = "read", false
-	require.True(t, isStalledAfter(0))
-	calls.stdinReads = ""
-	require.False(t, isStalledAfter(minIdleDuration))
-	require.False(t, isStalledAfter(minIdleDuration), "no thread reads stdin")
 }

@@ -38,10 +38,6 @@ type Checker struct {
 	AllowsDamagedInputs bool
 
 	command *Command
-	// markerPath is runMarkerPath, except in tests.
-	markerPath string
-	// stoppedStages are the indexes of those stages without a shell that have failed with a brokenStdout.
-	stoppedStages []int
 	// processes are those that have not ended, and jobs the killable ones that have not ended with status 0.
 	processes, jobs map[int]*Process
 	// root stands for the caller, whose children are bash or the stages of a pipeline.
@@ -81,7 +77,7 @@ type finding struct {
 
 // NewChecker returns a checker for one run of command.
 func NewChecker(command *Command) *Checker {
-	return &Checker{command: command, markerPath: runMarkerPath, processes: map[int]*Process{}, jobs: map[int]*Process{}, root: &Process{isCommandShell: true}}
+	return &Checker{command: command, processes: map[int]*Process{}, jobs: map[int]*Process{}, root: &Process{isCommandShell: true}}
 }
 
 // AddShell adds the bash that runs Command.BashArguments.
@@ -125,7 +121,6 @@ func (c *Checker) InspectFailure(pid int, exiting trace.Process, status unix.Wai
 		return
 	}
 	process.name, process.status = exiting.ReadName(), taskenv.GetStatus(status)
-	c.inspectBrokenStdout(process, exiting, status)
 	if process.status == SIGPIPEStatus {
 		c.inspectSIGPIPE(process, exiting, status.Signaled())
 	} else if status.Exited() {
@@ -140,17 +135,9 @@ func (c *Checker) AddExit(pid int, status unix.WaitStatus) {
 		return
 	}
 	delete(c.processes, pid)
-	if status == 0 && process.decompressor.decodesWithReference() {
-		process.hasVerifiedPatch, c.hasTestedFailure = true, true
-	}
 	process.decompressor.close()
 	process.decompressor = nil
-	if process.status != taskenv.GetStatus(status) {
-		process.brokenStdout = "" // InspectFailure has not seen this end.
-	}
-	if process.setStatus(taskenv.GetStatus(status)); process.status != 0 {
-		c.addFailedChild(process)
-	}
+	process.setStatus(taskenv.GetStatus(status))
 	if isRefused := status.Signal() == refusalSignal; isRefused || slices.Contains(crashSignals, status.Signal()) {
 		failure := &StageFailure{Program: cmp.Or(process.name, "bash"), StageCount: 1, Status: process.status, HasCrashed: true}
 		if isRefused {
@@ -189,7 +176,7 @@ func (c *Checker) checkJob(pid int, job *Process) {
 			}
 			return nil
 		})
-	case job.brokenStdout != "", job.jobKind == subshellStage && job.isCompleted:
+	case job.jobKind == subshellStage && job.isCompleted:
 	case status == 1 && (job.jobKind == searchStage || job.isCompleted):
 	default:
 		c.addFinding(finding{kind: jobFinding, process: job, failure: job.getStageFailure()})
@@ -199,7 +186,6 @@ func (c *Checker) checkJob(pid int, job *Process) {
 // AddRecord takes a record from taskenv.ReportPath, which the task controls. It has the form KIND PID SITE INDEX STATUS NAME, where PID is the writer's:
 //
 //	failed     the stage INDEX of SITE has not passed
-//	stopped    the same, unless that stage has failed because its stdout had lost its reader
 //	refused    the writer replaces the program NAME, and may have inherited an ignored or blocked refusalSignal
 //	finished   the main shell has reached its end, so its STATUS has been checked
 //	entered    the writer is a subshell of the command
@@ -226,10 +212,6 @@ func (c *Checker) AddRecord(record string) {
 	switch name, stages := fields[5], c.command.sites[siteIndex]; kind {
 	case "failed":
 		c.addFailedStage(stages, index, status, name)
-	case "stopped":
-		if !writer.takeStoppedChild(stages, index, status) {
-			c.addFailedStage(stages, index, status, name)
-		}
 	case "refused":
 		c.failure = cmp.Or(c.failure, &StageFailure{Program: name, StageCount: 1, Status: taskenv.SignalStatusBase + int(refusalSignal), HasCrashed: true})
 	case "finished":

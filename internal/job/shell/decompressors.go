@@ -50,8 +50,6 @@ var (
 	decodeOptionPattern    = regexp.MustCompile(`^(-[a-zA-Z]*d.*|--dec.*|--unc.*)$`)
 	forceOptionPattern     = regexp.MustCompile(`^(-[a-z]*f[a-z]*|--force)$`)
 	recursiveOptionPattern = regexp.MustCompile(`^(-[a-z]*r[a-z]*|--recursive)$`)
-	// referenceOptionPattern matches the options with which zstd decodes against another file.
-	referenceOptionPattern = regexp.MustCompile(`^(--patch-from(=.*)?|-[a-z]*D)$`)
 	// nonOperandPattern matches an option, and a number, which is the value of one such as -p.
 	nonOperandPattern = regexp.MustCompile(`^(-.|[0-9]+$)`)
 )
@@ -169,16 +167,6 @@ func (d *decompressorCall) writesStdout() bool {
 
 func (d *decompressorCall) onlyChecks() bool {
 	return slices.ContainsFunc(d.arguments, isTestOption) || d.writesStdout() && d.discardsStdout
-}
-
-// decodesWithReference reports whether status 0 of the call proves a zstd patch intact, which looks corrupt without its reference.
-// It accepts nil. zstdcat and zstd -f copy data that they cannot decode, so those prove nothing.
-func (d *decompressorCall) decodesWithReference() bool {
-	if d == nil || !slices.Contains(d.formats, compression.Zstd) || !d.hasOption(referenceOptionPattern) {
-		return false
-	}
-	mayCopy := d.hasOption(forceOptionPattern) && !slices.Contains(d.arguments, "-o")
-	return !mayCopy && !strings.Contains(d.name, "cat") && !slices.Contains(d.arguments, "--pass-through")
 }
 
 func (c *codec) isPromisedBy(name string) bool { return slices.Contains(c.suffixes, path.Ext(name)) }

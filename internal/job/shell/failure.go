@@ -86,8 +86,6 @@ type siteStage struct {
 	start, end uint
 	// position is the index and the stage count in a pipeline that has another site, or zero.
 	position [2]int
-	// mayFork is that of the stagePlan.
-	mayFork bool
 	// precedesAnd is set for a program on the left of && that may be a predicate, but is not known as one.
 	precedesAnd bool
 }

@@ -73,8 +73,7 @@ func runObserved(t *testing.T, arguments []string, input testInput, checker *Che
 		if len(arguments) > 3 {
 			script = strings.Join(arguments[4:], "")
 		}
-		checker.markerPath = reportPath + "-run-"
-		arguments = buildBashArguments(strings.NewReplacer(taskenv.ReportPath, reportPath, runMarkerPath, checker.markerPath).Replace(script))
+		arguments = buildBashArguments(strings.NewReplacer(taskenv.ReportPath, reportPath, runMarkerPath, reportPath+"-run-").Replace(script))
 		arguments = append([]string{"sh", "-c", `kill -STOP $$; unset PWD; exec "$@"`, "sh"}, arguments...)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)

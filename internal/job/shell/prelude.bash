@@ -45,7 +45,6 @@ _mb_has_no_reader() { [[ -p /dev/stdout ]] && builtin read -t 0 <&1; };
 # program's name, and _mb_requires, which comes last, by the bit of _mb_called without which the only stage never ran.
 # _mb_launcher makes a last stage that launches a grep a program, if its status is none of a grep's.
 # _mb_marked takes that bit from the file of addRunMarker. _mb_tested or _mb_discarded comes first if the last stage may be a tested program.
-# Once any program has failed at a closed stdout, the Checker judges a program's failure: see broken_pipes.go.
 _mb_check() {
   local _mb_result=$? _mb_last=("${PIPESTATUS[@]}") _mb_site=$1 _mb_is_tested=$2 _mb_kinds=${3%.} _mb_end=${3##*[a-z]} _mb_index _mb_kind=() _mb_name=() _mb_stage;
   ((${#_mb_kinds} > 1)) || _mb_last=("$_mb_result");
@@ -77,9 +76,6 @@ _mb_check() {
       ([gx]:*|t:12[67]:2) ;;
       (q:1:2|t:*:2|*:[13]) continue;;
     esac;
-    if [[ $_mb_stage == p:* && -e @RUN_MARKER_PATH@stopped ]] && _mb_is_checked; then
-      _mb_report stopped "$_mb_site" "$_mb_index" "${_mb_last[_mb_index]}" "${_mb_name[_mb_index]-}"; continue;
-    fi;
     _mb_fail "$_mb_site" "$_mb_index" "${_mb_last[_mb_index]}" "${_mb_name[_mb_index]-}";
   done;
   if _mb_is_off; then _mb_report ignored; fi;

@@ -3,7 +3,6 @@ package shell
 import (
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/taskenv"
 )
@@ -34,15 +33,6 @@ type Process struct {
 	// lastSIGPIPE is that of the last child that has ended with the status of SIGPIPE.
 	lastSIGPIPE *sigpipeExit
 
-	// brokenStdout is the name of a stdout without a reader at which the process has got SIGPIPE, and childBrokenStdout that of a child that has failed since the last fork.
-	brokenStdout, childBrokenStdout string
-	cpuTimeAtSIGPIPE                time.Duration
-	childCountAtSIGPIPE             int
-	// hasOtherFailedChild is set if a child without one has failed.
-	hasOtherFailedChild bool
-	// stoppedChildren has the statuses of a command shell's failed children with a brokenStdout, by childNumber.
-	stoppedChildren map[int]int
-
 	// stage is set for a killable job and for a stage without a shell. jobKind and isCompleted are those of a job's records.
 	stage       *StageFailure
 	jobKind     stageKind
@@ -54,8 +44,6 @@ type Process struct {
 	testsInput bool
 	// hasFailedCheck is set if the process has only checked a file, and has failed.
 	hasFailedCheck bool
-	// hasVerifiedPatch is set if the process has succeeded with a call for which decodesWithReference holds.
-	hasVerifiedPatch bool
 }
 
 type processGroup struct{ isIgnored bool }
@@ -64,7 +52,6 @@ func (p *Process) addChild(child *Process) {
 	if p.nextGroup == nil {
 		p.nextGroup = &processGroup{}
 	}
-	p.childBrokenStdout = ""
 	p.childCount++
 	p.stageChildCount++
 	child.parent, child.group, child.childNumber, p.lastChild = p, p.nextGroup, p.childCount, child
@@ -140,10 +127,10 @@ func (p *Process) isWithinStage(matches func(*Process) bool) bool {
 }
 
 // HasTestedFailure reports whether the command keeps its outcome if p has read a damaged input. Call it after Checker.Finish.
-// It holds after set +e, for a verified patch, and if p has failed within a stage whose tested failure may come from that input.
+// It holds after set +e, and if p has failed within a stage whose tested failure may come from that input.
 func (p *Process) HasTestedFailure() bool {
 	hasFailed := p.status != 0 && p.status != SIGPIPEStatus
-	return p.hasVerifiedPatch || p.isWithinStage(func(stage *Process) bool {
+	return p.isWithinStage(func(stage *Process) bool {
 		// A reader that SIGPIPE has ended had no chance to report the damage.
 		return stage.testsInput && hasFailed || stage.isTested && stage.status == SIGPIPEStatus && p.status != 0
 	})

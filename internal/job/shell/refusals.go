@@ -10,7 +10,7 @@ import (
 
 // findRefusal returns why the inserted checks would change what the command does, or nil. It follows the last insertion.
 func (b *scriptBuilder) findRefusal() error {
-	const remedy = ", and would also run for the checks that are inserted into the command: let it only print to stderr or exit, or pass a script as an asset"
+	const remedy = ", and would also run for the checks that are inserted into the command: let it only print to stderr, or pass a script as an asset"
 	switch {
 	case b.setsKeyword:
 		return errors.New("command uses set -k, which only a script may use: write each assignment before its program")
@@ -61,69 +61,31 @@ func (b *scriptBuilder) hasTrapWithEffect(signal string) bool {
 	})
 }
 
-// isHarmlessAction reports whether a trap's action ends in an exit, which no further run follows, or else only prints to
-// stderr and sets variables for such messages.
+// isHarmlessAction reports whether a trap's action only prints to stderr and sets variables for such messages.
+// An exit is not harmless, since the trap's first run may be for a check.
 func (b *scriptBuilder) isHarmlessAction(action string) bool {
 	file, err := parseFile(action)
-	if err != nil {
-		return false
-	}
-	hasEffect, exits := b.inspectAction(file.Stmts, map[string]bool{})
-	return exits || !hasEffect
+	return err == nil && !slices.ContainsFunc(file.Stmts, b.hasEffect)
 }
 
-// inspectAction takes statements that a trap runs. It follows groups, lists and the first call of each of the command's functions.
-func (b *scriptBuilder) inspectAction(statements []*syntax.Stmt, calledFunctions map[string]bool) (hasEffect, exits bool) {
-	for _, statement := range statements {
-		exits = false
-		hasOwnEffect := len(findNodes[*syntax.CmdSubst](statement))+len(findNodes[*syntax.ArithmExp](statement)) > 0
-		isUsed := func(assignment *syntax.Assign) bool { return b.usesVariable(assignment.Name.Value) }
-		switch command := statement.Cmd.(type) {
-		case *syntax.Block:
-			hasOwnEffect, exits = b.inspectAction(command.Stmts, calledFunctions)
-		case *syntax.BinaryCmd:
-			hasOwnEffect, _ = b.inspectAction([]*syntax.Stmt{command.X}, calledFunctions)
-			hasRightEffect, _ := b.inspectAction([]*syntax.Stmt{command.Y}, calledFunctions)
-			hasOwnEffect = hasOwnEffect || hasRightEffect
-		case *syntax.DeclClause:
-			hasOwnEffect = hasOwnEffect || command.Variant.Value != "local"
-		case *syntax.CallExpr:
-			if len(command.Args) == 0 {
-				hasOwnEffect = hasOwnEffect || slices.ContainsFunc(command.Assigns, isUsed)
-				break
+// hasEffect takes a statement of a trap's action.
+func (b *scriptBuilder) hasEffect(statement *syntax.Stmt) bool {
+	if printsToStderr(statement) {
+		for node := range syntax.Preorder(statement) {
+			if call, isCall := node.(*syntax.CallExpr); isCall && len(call.Args) > 0 && slices.Contains(b.functions, call.Args[0].Lit()) {
+				return true
 			}
-			switch name := command.Args[0].Lit(); {
-			case name == "exit", name == ":", name == "true":
-				hasOwnEffect, exits = false, name == "exit"
-			case calledFunctions[name] || b.findFunctionBody(name) == nil:
-				hasOwnEffect = true
-			default:
-				calledFunctions[name] = true
-				body := b.findFunctionBody(name)
-				hasBodyEffect, bodyExits := b.inspectAction([]*syntax.Stmt{body}, calledFunctions)
-				hasOwnEffect, exits = hasOwnEffect || hasBodyEffect, bodyExits && !b.callsBuiltin(body, "return")
-			}
-		default:
-			hasOwnEffect = true
 		}
-		if hasEffect = hasEffect || !printsToStderr(statement) && (hasOwnEffect || len(statement.Redirs) > 0); exits && !statement.Background {
-			return hasEffect, true
-		}
+		return b.callsBuiltin(statement, "exit", "return", "exec", "kill")
 	}
-	return hasEffect, false
-}
-
-// findFunctionBody returns nil unless the command defines name exactly once.
-func (b *scriptBuilder) findFunctionBody(name string) (body *syntax.Stmt) {
-	if index := slices.Index(b.functions, name); index < 0 || slices.Contains(b.functions[index+1:], name) {
-		return nil
+	call, isCall := statement.Cmd.(*syntax.CallExpr)
+	if !isCall || len(statement.Redirs)+len(findNodes[*syntax.CmdSubst](statement))+len(findNodes[*syntax.ArithmExp](statement)) > 0 {
+		return true
 	}
-	for node := range syntax.Preorder(b.file) {
-		if function, ok := node.(*syntax.FuncDecl); ok && function.Name != nil && function.Name.Value == name {
-			body = function.Body
-		}
+	if len(call.Args) > 0 {
+		return len(call.Args) > 1 || call.Args[0].Lit() != ":" && call.Args[0].Lit() != "true"
 	}
-	return body
+	return slices.ContainsFunc(call.Assigns, func(assignment *syntax.Assign) bool { return b.usesVariable(assignment.Name.Value) })
 }
 
 func printsToStderr(statement *syntax.Stmt) bool {

@@ -584,7 +584,7 @@ func (b *scriptBuilder) formatCheckCall(stages []*syntax.Stmt, plans []stagePlan
 	var kinds, markers string
 	var entry site
 	for index, plan := range plans {
-		entry = append(entry, siteStage{name: plan.name, start: getStartOffset(stages[index]), end: getEndOffset(stages[index]), position: b.pipelinePositions[stages[index]], mayFork: plan.mayFork})
+		entry = append(entry, siteStage{name: plan.name, start: getStartOffset(stages[index]), end: getEndOffset(stages[index]), position: b.pipelinePositions[stages[index]]})
 		entry[index].precedesAnd = at.tested == testedIfPredicate && index == len(plans)-1 &&
 			plan.mayFork && plan.kind == programStage && !IsDecompressor(plan.name)
 		kinds += string(plan.kind)

@@ -468,18 +468,31 @@ func TestCommandThatTheChecksWouldChangeIsRefused(t *testing.T) {
 		{function + "trap 'echo error' ERR; if ! f; then echo a; fi; f | cat; f & wait", ""},
 		{function + `set -E; trap "echo error in $0 >/dev/stderr" ERR; f | cat; ! f`, ""},
 		{"f() { echo a; }; set -Eeuo pipefail; trap 'rm -f x' ERR; f | cat; f & wait", ""},
-		{"f() { echo a; }; set -E; trap 'rm -f x; exit 1' ERR; f | cat; ! f", ""},
-		{"f() { echo a; }; die() { rm -f x; exit 1; }; set -E; trap 'die $LINENO' ERR; f | cat; ! f", ""},
-		{"f() { echo a; }; set -E; trap '{ rm -f x; exit 1; }' ERR; f | cat; ! f", ""},
-		{"f() { echo a; }; set -E; trap 'echo failed >&2 && exit 1' ERR; f | cat; ! f", ""},
-		{function + `warn() { local status=$?; echo "line $1: $status" >&2; }; set -E; trap 'warn $LINENO' ERR; f | cat; ! f`, ""},
+	})
+}
+
+// Plain bash never runs these traps, or runs them later.
+func TestTrapWhoseFirstRunChangesTheResultIsRefused(t *testing.T) {
+	const functions = "list() { [ -e x ] && cat x; }; skip() { echo NA; exit 0; }; count() { : $((errors++)); }; "
+	for _, action := range []string{
+		"skip", "skip >&2", "{ skip; } >&2", "count", "exit", "echo NA; exit 0", "echo failed >&2; exit 1", "echo failed >&2 && exit 1",
+		"{ echo failed; exit 1; } >&2", ": $((errors++))", ": ${failed:=1}", ": >failed",
+	} {
+		for _, context := range []string{"ERR; ! list", "ERR; set -E; list | wc -l", "RETURN; set -T; grep X; echo b; list"} {
+			text := functions + "trap '" + action + "' " + context
+			require.ErrorContains(t, Validate(text), "would also run for the checks", text)
+		}
+	}
+	runRuleCases(t, []ruleCase{
+		{functions + "set -Eeuo pipefail; trap 'echo failed >&2; exit 1' ERR; if ! list; then echo a; fi; seq 3 | wc -l", ""},
+		{functions + "trap : ERR; ! list", ""},
 	})
 }
 
 func TestKnownBugIntrospectionSeesTheChecks(t *testing.T) {
 	t.Parallel()
 	for _, text := range []string{"f() { cat /dev/null; }; declare -f f", "echo $(true; echo $LINENO)", "declare -A n; f() { let 'n[$FUNCNAME]=1'; }; f; echo ${!n[@]}",
-		"exec 2>&1; trap 'echo error >&2' ERR; f() { grep X /dev/null; }; ! f"} {
+		"exec 2>&1; trap 'echo error >&2' ERR; f() { grep X /dev/null; }; ! f", "start() { sleep 1000 & }; start; jobs; kill -9 $!"} {
 		expected := runBash(t, []string{"bash", "-c", text}, smallInput)
 		actual, failure := runChecked(t, text, smallInput)
 		testenv.ExpectBugIf(t, "N186", failure == nil && actual.stdout != expected.stdout, "%s printed %q, and %q in plain bash", text, actual.stdout, expected.stdout)

@@ -20,7 +20,6 @@ type nullObserver struct{}
 
 func (nullObserver) AddFork(int, int)                             {}
 func (nullObserver) InspectStart(int, Process)                    {}
-func (nullObserver) InspectBrokenPipe(int, Process)               {}
 func (nullObserver) InspectFailure(int, Process, unix.WaitStatus) {}
 func (nullObserver) AddExit(int, unix.WaitStatus)                 {}
 

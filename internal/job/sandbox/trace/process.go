@@ -8,14 +8,12 @@ import (
 	"path"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
 
 // Process is a tracee that is stopped at its start or its exit. What cannot be read of it is empty.
 type Process struct {
-	pid int
 	// The group's leader may have ended before the stopped thread, and then has only its name left.
 	leaderDirectory, threadDirectory string
 	// name, unless empty, replaces the kernel's.
@@ -23,7 +21,7 @@ type Process struct {
 }
 
 func newProcess(pid, threadID int) Process {
-	return Process{pid: pid, leaderDirectory: "/proc/" + strconv.Itoa(pid), threadDirectory: fmt.Sprintf("/proc/%d/task/%d", pid, threadID)}
+	return Process{leaderDirectory: "/proc/" + strconv.Itoa(pid), threadDirectory: fmt.Sprintf("/proc/%d/task/%d", pid, threadID)}
 }
 
 // ReadName returns the first 15 bytes of the base name by which the program or script was executed.
@@ -39,15 +37,6 @@ func (p Process) ReadName() string {
 func (p Process) ReadExecutableName() string {
 	target, _ := os.Readlink(p.GetExecutablePath())
 	return path.Base(target)
-}
-
-// ReadCPUTime returns that of all threads, without children.
-func (p Process) ReadCPUTime() time.Duration {
-	// The kernel's ID of a process's CPU clock is that of clock_getcpuclockid.
-	const schedulerClock = 2
-	var used unix.Timespec
-	_ = unix.ClockGettime(int32(^p.pid<<3|schedulerClock), &used)
-	return time.Duration(used.Nano())
 }
 
 // GetExecutablePath returns the path at which the tracer finds that binary.

@@ -24,8 +24,6 @@ type Observer interface {
 	AddFork(parentPID, pid int)
 	// InspectStart is called when the process has loaded a program, and has not run any of it.
 	InspectStart(pid int, process Process)
-	// InspectBrokenPipe precedes the delivery of SIGPIPE, also if the process ignores it.
-	InspectBrokenPipe(pid int, process Process)
 	// InspectFailure is called while a process that is about to end with a non-zero status still has its descriptors.
 	// It is called at most once for a process, and may be skipped after SIGKILL.
 	InspectFailure(pid int, process Process, status unix.WaitStatus)
@@ -141,9 +139,7 @@ func (t *Tracer) handleStop(threadID int, status unix.WaitStatus) {
 	switch event {
 	case 0:
 		if status.StopSignal() != syscallStopSignal {
-			if signal = status.StopSignal(); signal == unix.SIGPIPE {
-				t.observer.InspectBrokenPipe(pid, newProcess(pid, threadID))
-			}
+			signal = status.StopSignal()
 			t.Err = cmp.Or(t.Err, stopped.handleInterruption(signal), t.inspectSignal(stopped, signal))
 		} else if stopped.continuation != nil {
 			stopped.handleSyscallStop()

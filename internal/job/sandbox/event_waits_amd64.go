@@ -1,8 +1,0 @@
-package sandbox
-
-import "golang.org/x/sys/unix"
-
-var eventWaits = map[int]eventWait{
-	unix.SYS_EPOLL_WAIT: epollWait, unix.SYS_EPOLL_PWAIT: epollWait, unix.SYS_EPOLL_PWAIT2: epollWait,
-	unix.SYS_POLL: pollWait, unix.SYS_PPOLL: pollWait, unix.SYS_SELECT: selectWait, unix.SYS_PSELECT6: selectWait,
-}
