@@ -74,15 +74,25 @@ The window above covers writes of up to 1 MiB. Larger ones [failed late](bugs/n1
 | A timeout for chunks in the send queue | Rejected: a single upload has 32 chunks in flight, which are 20 s of such a link, and would fail although it is alone |
 | Fail every upload that has had no answer for 8 s | Rejected: it has used the link by then, and a long upload loses all its bytes |
 | The receiver reports slow frames; a window for each such node | Built. Of 25 uploads 9 succeeded, but five failed at their commit after 40 s: 24 chunks in flight left Raft too little of the link |
-| **One window for all such nodes** | Chosen |
+| One window for all such nodes | Built in d6cfce09, and undone: see below |
 
 A local cluster with 1.6 MB/s between the sites. For 10 s it was offered 20 uploads of 2 MiB and five of 8 MiB, beside 60 small writes: five times its rate. One run each, on a loaded machine.
 
 | Build | Uploads confirmed | Refused within 10 s | Later errors |
 | --- | --- | --- | --- |
 | Before | 0 | 0 | 24, up to 32 s after the last byte; one was unanswered after 40 s |
-| Now | 9, within 42 s | 15 | 1, whose commit timed out after its transfer |
+| One window | 9, within 42 s | 15 | 1, whose commit timed out after its transfer |
 
-At 6 MB/s every request of that load succeeded. The link emulator used to deliver each read of up to 256 KiB at once, at the end of its time; under a limit it now delivers packets, at the same rate. That is in the second row only.
+At 6 MB/s every request of that load succeeded. The link emulator delivers each read of up to 256 KiB at once, at the end of its time. For the second row it delivered packets, at the same rate.
 
-**Left.** Uploads that begin before the first report are all admitted. At 0.2 MB/s, where a connection got one packet in over 3 s, connections were still closed, and uploads failed after up to 27 s, in steps of under 10 s.
+**Why it was undone.** A slow frame does not prove that the link is the limit. A model tester ran these beside version 4 on the same cores:
+
+| Case | One window | Version 4 |
+| --- | --- | --- |
+| The path to one of four nodes carries 100 KB/s | 12 uploads of 4 MiB in 30 s, the slowest in 169 s: no stream left that node | 95, the slowest in 13 s |
+| Each connection carries 2 MB/s, as with packet loss, on a wide link | 2.4 MB/s and `SlowDown`: the shared window shrank to two chunks | 21 MB/s |
+| One disk hangs, on a link of 3 MB/s | A median of 4.3 s: its chunks kept both slots | 1.3 s |
+
+A further attempt has to size the window by the bytes delivered, wait only if the site's other nodes are slow too, and free an aborted writer's slots.
+
+**Also left by that attempt.** Uploads that begin before the first report are all admitted. At 0.2 MB/s, where a connection got one packet in over 3 s, connections were still closed, and uploads failed after up to 27 s, in steps of under 10 s.

@@ -39,8 +39,6 @@ type Client struct {
 	// nodeWindows maps an rpc.NodeID to its *nodeWindow. lastPutTime is that of the last small copy.
 	nodeWindows sync.Map
 	lastPutTime atomic.Pointer[time.Time]
-	// backlogWindow replaces the windows of the nodes that report a backlog.
-	backlogWindow nodeWindow
 }
 
 // NewClient returns a client that calls other nodes through transport.

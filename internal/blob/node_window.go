@@ -4,13 +4,9 @@ package blob
 // copies and Raft packets wait behind them. So while a client also sends small copies, all its uploads to one node share a
 // window that keeps that queue near queueDelayTarget, as LEDBAT does (RFC 6817). The window shrinks only while the
 // uploads' own chunks are delayed, so the path stays busy. See journal/large-blobs.md.
-//
-// Nodes that report that their chunks arrive slowly probably share a narrow link, so they share one window. Their uploads
-// take turns there, and a new one whose turn does not come is refused before it has sent a byte. See journal/narrow-link.md.
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -22,13 +18,8 @@ const (
 	queueDelayTarget = 10 * time.Millisecond
 	// The window applies for sharedPathDuration after a small copy.
 	sharedPathDuration = time.Second
-	// The shared window applies for backlogDuration after any report of a backlog, to the nodes that have sent one within maxBacklogReportAge.
-	backlogDuration     = 3 * time.Second
-	maxBacklogReportAge = 30 * time.Second
-	// Without a backlog, a chunk is sent after maxWindowWait in any case, so that its writer notices a node that has stalled.
+	// A chunk is sent after maxWindowWait in any case, so that its writer notices a node that has stalled.
 	maxWindowWait = 500 * time.Millisecond
-	// maxChunkLatency shrinks a window also if all of its chunks have met a queue.
-	maxChunkLatency = time.Second
 	// A window that was unused for windowLifetime starts anew.
 	windowLifetime = 10 * time.Second
 
@@ -48,52 +39,22 @@ type nodeWindow struct {
 	waiters []chan struct{}
 }
 
-// ErrBacklog is the cause of an Overloaded error if an upload could not begin, because the link to its node carries other uploads.
-var ErrBacklog = errors.New("the link to the storage node cannot keep up with the uploads")
-
-func (c *Client) hasBacklog(node rpc.NodeID) bool {
-	return time.Since(c.transport.GetLatestBacklogTime()) < backlogDuration && time.Since(c.transport.GetBacklogTime(node)) < maxBacklogReportAge
-}
-
-// selectWindow returns nil if no window applies.
-func (c *Client) selectWindow(node rpc.NodeID) *nodeWindow {
-	if c.hasBacklog(node) {
-		return &c.backlogWindow
-	}
+// acquireNodeWindow returns nil if no window applies. Otherwise its releaseSlot must follow, even if ctx has ended.
+func (c *Client) acquireNodeWindow(ctx context.Context, node rpc.NodeID) *nodeWindow {
 	if last := c.lastPutTime.Load(); last == nil || time.Since(*last) > sharedPathDuration {
 		return nil
 	}
 	stored, _ := c.nodeWindows.LoadOrStore(node, &nodeWindow{})
-	return stored.(*nodeWindow)
-}
-
-// acquireNodeWindow returns nil if no window applies. Otherwise its releaseSlot must follow, even if ctx has ended.
-// That also holds for the error, which follows a wait of refusalTimeout behind a backlog, unless refusalTimeout is 0.
-func (c *Client) acquireNodeWindow(ctx context.Context, node rpc.NodeID, refusalTimeout time.Duration) (*nodeWindow, error) {
-	window, start := c.selectWindow(node), time.Now()
-	if window == nil {
-		return nil, nil
-	}
-	granted := window.requestSlot(start)
-	if granted == nil {
-		return window, nil
-	}
-	defer window.forceSlot(granted)
-	for {
+	window := stored.(*nodeWindow)
+	if granted := window.requestSlot(time.Now()); granted != nil {
 		select {
 		case <-granted:
 		case <-ctx.Done():
 		case <-time.After(maxWindowWait):
-			if !c.hasBacklog(node) {
-				break
-			}
-			if refusalTimeout == 0 || time.Since(start) < refusalTimeout {
-				continue
-			}
-			return window, rpc.Errorf(rpc.Overloaded, "%w: the first chunk has waited for %v", ErrBacklog, refusalTimeout)
 		}
-		return window, nil
+		window.forceSlot(granted)
 	}
+	return window
 }
 
 // requestSlot returns nil if it has taken a slot.
@@ -130,7 +91,7 @@ func (w *nodeWindow) releaseSlot(latency time.Duration) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if latency > 0 {
-		if w.minLatency = min(w.minLatency, latency); latency > min(w.minLatency+queueDelayTarget, maxChunkLatency) {
+		if w.minLatency = min(w.minLatency, latency); latency > w.minLatency+queueDelayTarget {
 			w.limit = max(w.limit-0.5, minWindowChunks)
 		} else if w.inFlightCount >= int(w.limit) {
 			w.limit = min(w.limit+0.5, maxNodeWindowChunks)

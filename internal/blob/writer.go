@@ -25,8 +25,6 @@ var errWriterClosed = rpc.Errorf(rpc.Invalid, "writer has been committed or abor
 type Writer struct {
 	// MinFreeBytes is the space that the copy must leave on its node. It is set before the first chunk.
 	MinFreeBytes int64
-	// RefusalTimeout, unless 0, bounds the wait of the first chunk behind other uploads. The error's cause is ErrBacklog.
-	RefusalTimeout time.Duration
 
 	client   *Client
 	ctx      context.Context
@@ -63,14 +61,7 @@ func (w *Writer) WriteChunk(chunk chunkpool.Slice) error {
 	if w.ctx.Err() != nil || size == 0 {
 		return w.getError()
 	}
-	window, err := w.client.acquireNodeWindow(w.ctx, w.lease.node, w.RefusalTimeout)
-	if w.RefusalTimeout = 0; err != nil {
-		w.cancel(err)
-	}
-	if w.ctx.Err() != nil {
-		window.releaseSlot(0)
-		return w.getError()
-	}
+	window := w.client.acquireNodeWindow(w.ctx, w.lease.node)
 	acknowledged, sendTime := make(chan struct{}), time.Now()
 	w.acknowledgements = append(w.acknowledgements, acknowledged)
 	request := &blobpb.ChunkRequest{
@@ -126,7 +117,6 @@ func (w *Writer) isWindowFull() bool {
 }
 
 // waitForOldestChunk returns when that chunk is acknowledged, a later one shows progress, or ctx has ended.
-// The time in which the node is still receiving chunks does not count: a replacement would cross the same link.
 func (w *Writer) waitForOldestChunk() {
 	progressCount, startTime := w.progressCount.Load(), time.Now()
 	for w.progressCount.Load() == progressCount {
@@ -142,8 +132,7 @@ func (w *Writer) waitForOldestChunk() {
 		if w.client.transport.IsSuspect(w.lease.node) {
 			timeout = min(timeout, suspectTimeout)
 		}
-		silence := min(time.Since(startTime), time.Since(w.client.transport.GetBacklogTime(w.lease.node)))
-		if silence >= timeout && w.progressCount.Load() == progressCount {
+		if time.Since(startTime) >= timeout && w.progressCount.Load() == progressCount {
 			w.cancel(rpc.Errorf(rpc.Unreachable, "no chunk was acknowledged in %v", timeout))
 		}
 	}

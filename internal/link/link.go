@@ -66,16 +66,6 @@ func (e *Emulator) SetBandwidth(bytesPerSecond int) {
 // packetSize is the turn of one connection on a link with a limited rate.
 const packetSize = 16 << 10
 
-// getPacketSize returns the bytes that a relay delivers at a time.
-func (e *Emulator) getPacketSize() int {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.bytesPerSecond == 0 {
-		return chunkSize
-	}
-	return packetSize
-}
-
 // WaitForBandwidth waits until the link has carried byteCount bytes. Connections take turns, as those of TCP share a bottleneck.
 func (e *Emulator) WaitForBandwidth(ctx context.Context, from, to Endpoint, byteCount int) {
 	for direction := (Direction{from.Site, to.Site}); byteCount > 0 && from.Site != to.Site && ctx.Err() == nil; byteCount -= packetSize {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"net"
-	"slices"
 	"sync"
 	"time"
 
@@ -33,20 +32,14 @@ func (e *Emulator) relayDirection(ctx context.Context, source, destination net.C
 	}
 	for next := range chunks {
 		timer.sleepUntil(next.arrival)
-		if len(next.data) == 0 {
-			_ = e.WaitUntilOpen(ctx, from, to) // The relay ends either way.
+		e.WaitForBandwidth(ctx, from, to, len(next.data))
+		if e.WaitUntilOpen(ctx, from, to) != nil || len(next.data) == 0 {
 			return
 		}
-		for packet := range slices.Chunk(next.data, e.getPacketSize()) {
-			e.WaitForBandwidth(ctx, from, to, len(packet))
-			if e.WaitUntilOpen(ctx, from, to) != nil {
-				return
-			}
-			if _, err := destination.Write(packet); err != nil {
-				// The other direction delivers what is in flight, and then the end of the stream.
-				<-ctx.Done()
-				return
-			}
+		if _, err := destination.Write(next.data); err != nil {
+			// The other direction delivers what is in flight, and then the end of the stream.
+			<-ctx.Done()
+			return
 		}
 		window.Release(int64(len(next.data)))
 		if cap(next.data) == chunkSize {

@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 
@@ -30,19 +29,14 @@ func (c *copySet) startLargeStore(ctx context.Context, sizeHint int64, preferred
 	for _, node := range append(nodes, preferred...) {
 		store.streams[node] = c.service.Blobs.NewWriter(ctx, node, c.ticket.ID, sizeHint, c.part)
 		store.streams[node].MinFreeBytes = c.getMinFreeBytes(node)
-		if !c.isTaskOutput { // A refusal would make the task run again.
-			store.streams[node].RefusalTimeout = maxBurstWait
-		}
 	}
 	return store, nil
 }
 
-// writeChunk fails only if no stream is left, or if one was refused: its replacement would cross the same link.
+// writeChunk fails only if no stream is left.
 func (s *largeStore) writeChunk(chunk chunkpool.Slice) (err error) {
 	for node, stream := range s.streams {
-		if streamErr := stream.WriteChunk(chunk); errors.Is(streamErr, blob.ErrBacklog) {
-			return streamErr
-		} else if streamErr != nil {
+		if streamErr := stream.WriteChunk(chunk); streamErr != nil {
 			stream.Abort()
 			delete(s.streams, node)
 			s.excluded, err = append(s.excluded, node), streamErr

@@ -90,8 +90,6 @@ func decodeHeader(frame []byte) (header frameHeader, sizeField uint32) {
 type frameReader struct {
 	source io.Reader
 	header [frameHeaderSize]byte
-	// reportProgress, unless nil, is called in each progressInterval in which a part of a long frame has arrived.
-	reportProgress func()
 }
 
 func (r *frameReader) readFrame() (frameHeader, []byte, error) {
@@ -105,15 +103,11 @@ func (r *frameReader) readFrame() (frameHeader, []byte, error) {
 	}
 	var payload []byte
 	var err error
-	source := r.source
-	if r.reportProgress != nil && size > readBufferSize {
-		source = &progressReader{source: source, reportProgress: r.reportProgress, reportTime: time.Now()}
-	}
 	if size == sizeField {
 		payload, header.buffer = allocatePayload(header.callID, size)
-		_, err = io.ReadFull(source, payload)
+		_, err = io.ReadFull(r.source, payload)
 	} else {
-		payload, err = readCompressedPayload(source, int(size))
+		payload, err = readCompressedPayload(r.source, int(size))
 	}
 	return header, payload, err
 }

@@ -91,7 +91,6 @@ func (t *Transport) serveStream(stream *stream, from NodeID) {
 	context.AfterFunc(ctx, func() { _ = stream.socket.Close() })
 	t.closeWhenRevoked(ctx, stream)
 	connection := &inboundConnection{ctx: ctx, from: from, queue: t.newSendQueue(), simulated: stream.simulated}
-	stream.frames.reportProgress = connection.sendProgress
 	go func() {
 		_ = connection.queue.writeFrames(ctx, stream) // The caller sees the failure as a closed connection.
 		cancel()

@@ -120,9 +120,6 @@ func (c *outboundConnection) readResponses(stream *stream) error {
 		if header.kind == pongFrame {
 			c.suspect.Store(false)
 			c.peer.failure.Store(nil)
-			if header.callID == progressCallID && c.class == Bulk {
-				c.peer.recordBacklog()
-			}
 			continue
 		}
 		if header.kind == oneWayFrame {

@@ -27,7 +27,6 @@ type peerState struct {
 	// isDiverged describes the last dial.
 	isDiverged  atomic.Bool
 	duplexRoute atomic.Pointer[duplexRoute]
-	backlogTime atomic.Pointer[time.Time]
 }
 
 type connectionFailure struct {

@@ -21,7 +21,6 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/time/rate"
 )
@@ -95,7 +94,6 @@ type Transport struct {
 	identity        atomic.Pointer[Identity]
 	clusterMismatch atomic.Pointer[error]
 	peerVersion     atomic.Uint32
-	backlogTime     atomic.Pointer[time.Time]
 	slowNodes       atomic.Pointer[[]NodeID]
 
 	// storageStreams holds the streams that monitorRevocations checks.

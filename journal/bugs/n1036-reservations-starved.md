@@ -21,6 +21,7 @@ One job of each node is *blocked*: the one that has waited longest without a run
 **N1092, caused by this fix** and found by a model tester. If the reservation waited for a long task that had itself started through the headroom, no new job with `--memory` or `--cpu` started until that ended, because only regular tasks counted as long.
 Now every task counts that started before the wait. A later one counts for a job without a finished task, once it has run for half of the wait. So such tasks stop admitting one another after twice their duration.
 A new job with `--cpu` still waited when it tied with the reservation in the fair order, so a tie now lets it pass.
+The tester then showed that such a job stopped after its first task. So a later task also counts if its own job has no finished task. Counting it for every job without a running task failed: backfilled tasks then admitted one another.
 
 **Cost.** A job can wait for one more task of another user. While long tasks keep the blocked job waiting, users with smaller shares still start theirs, as a backfill.
 

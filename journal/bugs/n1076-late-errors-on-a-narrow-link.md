@@ -6,8 +6,7 @@
 
 **Cause.** A chunk took longer than the 6 s after which a silent connection is closed, and pings waited behind it. The gateway took the node for lost, and had each other node of that site fetch the whole object over the same link.
 
-**Fix.** The receiver of a slow frame reports progress. Such nodes share one window, and a new upload is refused if its turn does not come within 7 s. See [the design](../narrow-link.md#large-uploads).
+**Attempt, undone.** In commit d6cfce09 the receiver of a slow frame reported progress, such nodes shared one window, and a new upload was refused if its turn did not come within 7 s. It passed this case,
+but a model tester found three more common ones that it made worse. See [the design](../narrow-link.md#large-uploads). The bug is open.
 
-**Cost.** An upload that has begun waits for a narrow link, or for one node's slow link, instead of changing its node.
-
-**Test.** `TestSlowRequestKeepsItsConnection`, `TestUploadsBeyondLinkRateAreRefusedBeforeTheyBegin`.
+**Test.** `TestKnownBugSlowChunkLosesItsConnection`.

@@ -50,13 +50,13 @@ func (a *allocator) releaseForAttempt(t *attempt) {
 }
 
 // isBlockedByLongTasks reports whether waiting does not fit beside the tasks that are older than j's take, and so are expected
-// to outlast its next one. Those that have overtaken it could admit one another without end. So they count only for a job
-// without a finished task, and only once they have run for half of the wait, which ends that too.
+// to outlast its next one. Those that have overtaken it could admit one another without end. So they count only if their
+// job or j has no finished task, and only once they have run for half of the wait, which ends that too.
 func (a *allocator) isBlockedByLongTasks(waiting, j *jobState) bool {
 	charge, latestStart := waiting.getCharge(a.capacity), time.Now().Add(-max(stallTimeout, j.meanDuration))
 	for t, start := range a.startByAttempt {
 		isCounted := start.isRegular || start.position < waiting.queuePosition ||
-			j.meanDuration == 0 && waiting.queuePosition > 0 && 2*time.Since(t.startedAt) >= time.Since(waiting.queuedAt)
+			(j.meanDuration == 0 || t.job.meanDuration == 0) && waiting.queuePosition > 0 && 2*time.Since(t.startedAt) >= time.Since(waiting.queuedAt)
 		if isCounted && t.startedAt.Before(latestStart) {
 			charge = charge.add(t.charge)
 		}

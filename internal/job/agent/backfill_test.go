@@ -125,7 +125,8 @@ func TestNewJobsOvertakeAReservationBehindLongTasks(t *testing.T) {
 }
 
 func TestNewJobsOvertakeAReservationBehindALongTaskThatHasOvertaken(t *testing.T) {
-	for _, startsBeforeTheWait := range []bool{true, false} {
+	for variant := range 4 {
+		startsBeforeTheWait, ownerIDs := variant%2 == 0, [][2]uint64{{1, 1}, {4, 5}}[variant/2]
 		synctest.Test(t, func(t *testing.T) {
 			f := newAllocatorFixture(4)
 			addTasks := func(ownerID uint64, count int, limits *jobpb.Limits) *jobState {
@@ -140,7 +141,7 @@ func TestNewJobsOvertakeAReservationBehindALongTaskThatHasOvertaken(t *testing.T
 			if !startsBeforeTheWait {
 				slices.Reverse(order)
 			}
-			first, second := addTasks(4, 1, order[0]), addTasks(5, 1, order[1])
+			first, second := addTasks(ownerIDs[0], 1, order[0]), addTasks(ownerIDs[1], 1, order[1])
 			for range 4 {
 				f.finishTask(busy)
 			}
@@ -149,6 +150,12 @@ func TestNewJobsOvertakeAReservationBehindALongTaskThatHasOvertaken(t *testing.T
 			require.Equal(t, 1, first.runningCount+second.runningCount)
 			require.Equal(t, 1, addTasks(2, 1, &jobpb.Limits{MemoryBytes: 256 << 20}).runningCount)
 			require.Equal(t, 1, addTasks(3, 1, &jobpb.Limits{Millicores: 1000}).runningCount)
+			short := addTasks(6, 16, &jobpb.Limits{MemoryBytes: 256 << 20})
+			short.meanDuration = time.Millisecond
+			for finishedCount := range 16 {
+				require.Positive(t, short.runningCount, "after %d tasks", finishedCount)
+				f.finishTask(short)
+			}
 		})
 	}
 }
