@@ -238,7 +238,7 @@ func (w *workerProcess) serveTask() (isAlive bool, err error) {
 	if violation == nil {
 		reply.Reads = w.takeReads()
 		// The last failure may have left the worker broken.
-		if w.isVoid = reported != nil && w.hasFailedTask && w.server.isRestartDue(); w.isVoid {
+		if w.isVoid = w.isVoid || reported != nil && w.hasFailedTask && w.server.isRestartDue(); w.isVoid {
 			return false, nil
 		}
 		w.hasFailedTask = reported != nil
