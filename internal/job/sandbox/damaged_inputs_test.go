@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -352,12 +351,9 @@ func TestKnownBugFailureToDecompressAPipeCountsAsDamage(t *testing.T) {
 func TestBatchLeavesADamagedInputToItsOwnRun(t *testing.T) {
 	t.Parallel()
 	s := newFixture(t, Config{}).newSandbox(Spec{})
-	intact := compressBytes(generateReads(1, 100))
-	inputs := []BatchInput{{Name: "a", Data: intact}, {Name: "b", Data: intact[:500]}, {Name: "c", Data: intact}}
-	results, isDeclined, err := s.RunBatch(context.Background(), "md5sum", inputs)
-	require.NoError(t, err)
-	require.True(t, isDeclined)
-	require.Len(t, results, 1)
+	intact := string(compressBytes(generateReads(1, 100)))
+	// runBatch continues a batch that has ended by its duration, and stops at the declined input.
+	require.Len(t, s.runBatch("md5sum", intact, intact[:500], intact), 1)
 }
 
 func TestInitThatReadsADamagedAssetFails(t *testing.T) {

@@ -132,7 +132,7 @@ func TestEverythingDiesWithTheNode(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	entries, err := os.ReadDir(directory)
 	require.NoError(t, err)
-	require.Len(t, entries, 2, "only the images and the record of the tool directories stay")
+	require.Len(t, entries, 3, "only the images and the records of the tool directories and of the system image stay")
 }
 
 func TestLauncherIsRestarted(t *testing.T) {
@@ -165,5 +165,5 @@ func TestSpareRunnerIsUsedOrReplaced(t *testing.T) {
 	f.manager.Close()
 	entries, err := os.ReadDir(f.manager.config.Directory)
 	require.NoError(t, err)
-	require.Len(t, entries, 2, "only the images and the record of the tool directories stay")
+	require.Len(t, entries, 3, "only the images and the records of the tool directories and of the system image stay")
 }

@@ -23,11 +23,12 @@ def map_input(length, flags): return ctypes.c_void_p(libc.mmap(None, size(length
 		"map_input(4096, 1); data = bytearray(1 << 20); data.extend(data * 50)": false,
 		"map_input(1 << 20, 0x802)":                                             true, // MAP_DENYWRITE has no effect.
 		// The seek fails on ext4, whose largest file is smaller.
-		"file = open_input(); libc.lseek(file, size(1 << 62), 0); os.read(file, 1 << 20)":        true,
-		"file = open_input(); os.lseek(file, 2 << 20, 0); os.read(file, 1)":                      false,
-		"libc.prctl(4, 0); os.read(open_input(), 1 << 20); os._exit(0)":                          true,
-		"if not os.fork(): libc.prctl(4, 0); os.read(open_input(), 1 << 20); os._exit(0)":        true,
-		"libc.prctl(4, 0); os.read(open_input(), 1 << 20); os.execv('/bin/true', ['/bin/true'])": true,
+		"file = open_input(); libc.lseek(file, size(1 << 62), 0); os.read(file, 1 << 20)":                                         true,
+		"file = open_input(); os.lseek(file, 2 << 20, 0); os.read(file, 1)":                                                       false,
+		"libc.prctl(4, 0); os.read(open_input(), 1 << 20); os._exit(0)":                                                           true,
+		"if not os.fork(): libc.prctl(4, 0); os.read(open_input(), 1 << 20); os._exit(0)":                                         true,
+		"os.fork() and os._exit(0)\nwhile os.getppid() != 1: pass\nlibc.prctl(4, 0); os.read(open_input(), 1 << 20); os._exit(0)": true,
+		"libc.prctl(4, 0); os.read(open_input(), 1 << 20); os.execv('/bin/true', ['/bin/true'])":                                  true,
 	} {
 		var report Report
 		task := Task{Input: &File{Name: "a.gz", Path: f.writeBlob(data)}, Report: &report, Variables: []string{"code=" + prologue + code}}

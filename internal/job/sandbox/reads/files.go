@@ -136,10 +136,12 @@ func (o *Observer) listFiles(pid, threadID int) (files []*openFile) {
 }
 
 // isUndumpable takes a thread whose descriptors /proc refuses to show. It does so too for a zombie, and for the
-// runner's new child until its execve, which has read nothing.
+// runner's new child until its execve, which has read nothing. An orphan is the runner's child too, but has another name.
 func (o *Observer) isUndumpable(pid, threadID int) bool {
 	status, _ := os.ReadFile(getProcPath(threadID, "status"))
-	isNewChild := !o.getProcess(pid).hasExecuted && strings.Contains(string(status), "\nPPid:\t1\n")
+	runnerName, _ := os.ReadFile("/proc/self/comm")
+	isNewChild := !o.getProcess(pid).hasExecuted && strings.Contains(string(status), "\nPPid:\t1\n") &&
+		strings.HasPrefix(string(status), "Name:\t"+string(runnerName))
 	return !isNewChild && strings.Contains(string(status), "\nVmSize:")
 }
 
