@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 func newAdminNodeCommand() *cobra.Command {
@@ -62,7 +66,9 @@ func newChangeCommand(use, summary, forceUsage string, change changeFunction) *c
 	}
 	asJSON := addJSONFlag(command)
 	command.RunE = runWithClient(func(in *invocation) error {
+		stopNotices := startWaitNotices(in.ctx, in.stderr)
 		plan, err := change(in.client, in.ctx, command.Flags().Arg(0), request)
+		stopNotices()
 		if err != nil {
 			return err
 		}
@@ -81,6 +87,22 @@ func newChangeCommand(use, summary, forceUsage string, change changeFunction) *c
 		return err
 	})
 	return command
+}
+
+// startWaitNotices explains the silence of a change that uploads a backup, or waits for a node that has stopped.
+func startWaitNotices(ctx context.Context, output io.Writer) (stop func()) {
+	const interval = 20 * time.Second
+	ctx, cancel := context.WithCancel(ctx)
+	var printer sync.WaitGroup
+	printer.Go(func() {
+		for elapsed := interval; wait.Sleep(ctx, interval) == nil; elapsed += interval {
+			fmt.Fprintf(output, "Still running after %s. 'mobula admin status' shows whether a metadata node is down; if so, start it.\n", elapsed)
+		}
+	})
+	return func() {
+		cancel()
+		printer.Wait()
+	}
 }
 
 func printPlan(in *invocation, plan *api.ChangePlan) {

@@ -33,9 +33,14 @@ func (m *Member) proposeForOutcome(ctx context.Context, command *clusterpb.Comma
 	if err := attachAttempt(ctx, command); err != nil {
 		return nil, err
 	}
-	response, err := consensus.Route(ctx, m.router, ControlGroup, func(ctx context.Context, replica rpc.NodeID) (*clusterpb.ProposeResponse, error) {
+	sendCommand := func(ctx context.Context, replica rpc.NodeID) (*clusterpb.ProposeResponse, error) {
 		return proposeMethod.Call(ctx, m.transport, replica, &clusterpb.ProposeRequest{Command: command, Cursor: m.buildCursor()})
-	})
+	}
+	response, err := consensus.Route(ctx, m.router, ControlGroup, sendCommand)
+	if err == nil && restrictsRecoveryKeys(command) {
+		// The duplicate has the same outcome. Its append carries the first entry's commit index to both sites.
+		response, err = consensus.Route(ctx, m.router, ControlGroup, sendCommand)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -151,6 +151,13 @@ func (m *Member) CanRecover(id string) bool {
 		!m.GetTopology().settings.GetIsInitialKeyRevocable()
 }
 
+// restrictsRecoveryKeys reports whether command may end a key's right to run a recovery. A site that is cut off
+// afterwards must apply it without a quorum, so its log entry alone is not sufficient.
+func restrictsRecoveryKeys(command *clusterpb.Command) bool {
+	_, revokesIssuedKey := pki.ParseIssuedKey(command.GetRevokeAccessKey())
+	return revokesIssuedKey || command.GetAddAccessKey() != nil || command.GetCreateUser().GetUser().GetAdministrator()
+}
+
 // CheckRecoveryKey fails for a key whose revocation or suspension is known, although the cached map may lack it.
 // It is for a gateway that cannot read the current map. known is GetKnownMap or CollectKnownMap.
 func (m *Member) CheckRecoveryKey(known *Map, id string) error {

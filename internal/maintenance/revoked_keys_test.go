@@ -174,6 +174,36 @@ func TestRevocationOfAnIssuedKeyIsConfirmedOnlyInBothSites(t *testing.T) {
 	require.Error(t, f.objects.Member.RevokeAccessKey(ctx, id))
 }
 
+// The round trip delays the leader's commit index until after the cut.
+func TestSiteThatIsCutOffAfterAChangeOfRecoveryKeysAppliesIt(t *testing.T) {
+	for _, revokesIssuedKey := range []bool{false, true} {
+		t.Run(fmt.Sprint("revocation ", revokesIssuedKey), func(t *testing.T) {
+			f := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1, RoundTrip: 100 * time.Millisecond}, maintenance.Config{Disabled: true})
+			leaderSite, otherSite := "east", "west"
+			if f.objects.Member.GetMap().GetNode(f.objects.Member.GetMap().GetPreferredLeader(cluster.ControlGroup)).Site != leaderSite {
+				leaderSite, otherSite = otherSite, leaderSite
+			}
+			member, survivor := f.GetGateway(leaderSite).Objects.Member, f.GetGateway(otherSite).Objects.Member
+			id, holder := f.issueKey(map[string]string{"east": f.EastURL, "west": f.WestURL}[otherSite])
+			if revokesIssuedKey {
+				require.NoError(t, member.RevokeAccessKey(f.ctx, id))
+			} else {
+				_, err := member.AddAccessKey(f.ctx, cluster.AdministratorID)
+				require.NoError(t, err)
+			}
+			f.isolateSite(otherSite)
+			f.waitUntil(func(c *assert.CollectT) {
+				if revokesIssuedKey {
+					_, err := holder.GetClusterStatus(f.ctx)
+					assert.ErrorContains(c, err, "is revoked")
+				} else {
+					assert.False(c, survivor.CanRecover(f.AccessKey))
+				}
+			})
+		})
+	}
+}
+
 func TestResumingAllKeysRevivesNoRevokedOne(t *testing.T) {
 	f, backupDirectory := newAccessFixture(t), t.TempDir()
 	revoked, valid := f.CreateUser("alice"), f.CreateUser("bob")

@@ -83,10 +83,19 @@ func TestSiteRemovalReturnsAfterItsVotersHaveLeft(t *testing.T) {
 	require.NotContains(t, voterSites, "west")
 }
 
+func (f *fixture) isolateSite(site string) {
+	var cuts []link.Direction
+	for _, other := range []string{"east", "west", "witness"} {
+		if other != site {
+			cuts = append(cuts, link.Direction{From: site, To: other}, link.Direction{From: other, To: site})
+		}
+	}
+	f.Links.SetCuts(cuts...)
+}
+
 // revokeKeyAndLoseEast leaves only the nodes of west, which have missed the revocation.
 func (f *fixture) revokeKeyAndLoseEast(id string) {
-	f.Links.SetCuts(link.Direction{From: "east", To: "west"}, link.Direction{From: "west", To: "east"},
-		link.Direction{From: "witness", To: "west"}, link.Direction{From: "west", To: "witness"})
+	f.isolateSite("west")
 	f.waitUntil(func(c *assert.CollectT) {
 		assert.Contains(c, []rpc.Code{rpc.OK, rpc.Absent}, rpc.GetCode(f.objects.Member.RevokeAccessKey(f.ctx, id)))
 	})

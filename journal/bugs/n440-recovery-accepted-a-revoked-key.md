@@ -21,8 +21,7 @@ The revoked key of `administrator.toml` ran a restore if no running node had see
 | One time before which all issued keys are void | Bounded, but it would end the key of whoever revokes, and a mistyped ID would end all keys for years |
 | Refuse with 403 | Rejected. A plain `site remove` during an election, or at a gateway that is cut off, must be retried. So the advice appears after the client's 20 s of retries |
 
-**Limits.** Diverged halves know none of each other's changes. A survivor that is cut off in the moment after such a change has it in its log, but has not applied it.
-A total loss with no running storage node leaves nothing that knows; the operator has then put `administrator.toml` on the gateway.
+**Limits.** Diverged halves know none of each other's changes, and a total loss with no running storage node leaves nothing that knows. See [N1153](n1153-recovery-cannot-know-of-a-revocation.md), which also closed a third gap.
 
 **Cost.** A command that changes keys scans them once. A request with an issued key searches the list.
 

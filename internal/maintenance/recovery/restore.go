@@ -80,6 +80,9 @@ func (s *Service) RestoreBackup(ctx context.Context, request *api.RestoreRequest
 	}
 	r := s.planRestore(ctx, &request.Change, backup)
 	_, err = topology.FinishPlan(r.plan, &request.Change, func() error {
+		if len(r.groups) == 0 {
+			return s.completeRestore(ctx, r)
+		}
 		if !slices.EqualFunc(r.uploads, request.Uploads,
 			func(planned, sent api.BackupGroup) bool { return planned.Group == sent.Group }) {
 			return rpc.Errorf(rpc.Conflict,
@@ -197,13 +200,20 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 			"these groups have no leader and are not known to have lost metadata, so they stay as they are: %s",
 			topology.FormatNames(undecided))
 	}
-	if len(r.groups)+len(r.lockFences) == 0 {
-		topology.AppendFormatted(&plan.Problems, "no Raft group has lost metadata")
-	} else if len(r.groups) > 0 {
+	switch {
+	case len(r.groups) > 0:
 		topology.AppendFormatted(&plan.Warnings,
 			"later writes and deletes are undone; their bytes stay on the storage nodes, for 'mobula admin salvage'. "+
 				"If the current metadata disks still exist, start the nodes on them instead")
 		topology.AppendFormatted(&plan.Warnings, "all running jobs end, and no earlier job can be retried")
+	case len(r.lockFences) > 0:
+	case !v.IsSalvagePending():
+		topology.AppendFormatted(&plan.Problems, "no Raft group has lost metadata")
+	case backup != nil && request.Apply:
+		// A client applies only a plan that had lost groups, so this is a resend after a lost reply.
+		topology.AppendFormatted(&plan.Warnings, "no Raft group has lost metadata any longer, so this request replaces none")
+	default:
+		topology.AppendFormatted(&plan.Problems, "no Raft group has lost metadata; an earlier recovery awaits 'mobula admin salvage'")
 	}
 	if slices.Sort(silentHosts); len(silentHosts) > 0 {
 		findings := &plan.Problems
@@ -373,6 +383,11 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 	} else if err != nil {
 		return err
 	}
+	return s.completeRestore(ctx, r)
+}
+
+// completeRestore follows the start of the new epochs, and can be repeated.
+func (s *Service) completeRestore(ctx context.Context, r *restoration) error {
 	clusterMap, err := s.member.RefreshMap(ctx)
 	if err != nil {
 		return err

@@ -185,11 +185,6 @@ func (a *Administrator) RemoveSite(ctx context.Context, site string, request *ap
 		if err := a.changeAndFence(ctx, func(ctx context.Context) error { return a.member.ChangeTopology(ctx, change) }); err != nil {
 			return err
 		}
-		if len(leaderless) > 0 && request.AcceptDataLoss {
-			if err := a.member.SetSalvagePending(ctx, true); err != nil {
-				return err
-			}
-		}
 		if !a.waitForVoterRemoval(ctx, site) {
 			AppendFormatted(&plan.Warnings, "some Raft groups may still have voters in site %q; stop no metadata node while 'mobula admin status' shows replicas there", site)
 		}
@@ -224,7 +219,15 @@ func (a *Administrator) waitForVoterRemoval(ctx context.Context, site string) bo
 }
 
 // promoteSurvivors suspends the groups, so that no write is confirmed after their logs are compared, and promotes a replica of each.
+// With request.AcceptDataLoss the pending salvage is recorded before any shard's promotion, which a repeated removal would not notice.
 func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.ChangeRequest, previewed View, groups []consensus.GroupID, survivingSite string) error {
+	if request.AcceptDataLoss && !slices.Contains(groups, cluster.ControlGroup) {
+		stepCtx, cancel := object.WithStepTimeout(ctx)
+		defer cancel()
+		if err := a.member.SetSalvagePending(stepCtx, true); err != nil {
+			return err
+		}
+	}
 	v := ReadView(ctx, a.member, previewed.Map, groups)
 	for id := range previewed.Reports {
 		if v.Reports[id] == nil {
@@ -243,6 +246,7 @@ func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.Chang
 	if err != nil {
 		return err
 	}
+	amendment.NeedsSalvage = request.AcceptDataLoss
 	suspension, err := cluster.EncodeAmendmentCommand(amendment)
 	if err != nil {
 		return err
@@ -262,6 +266,11 @@ func (a *Administrator) promoteSurvivors(ctx context.Context, request *api.Chang
 			}
 			return a.member.PromoteReplica(ctx, chosen.Node, group, chosen.highestTerm)
 		})
+		if group == cluster.ControlGroup && amendment.NeedsSalvage { // It is the first of groups.
+			if err := promotions.Wait(); err != nil {
+				return err
+			}
+		}
 	}
 	return promotions.Wait()
 }
