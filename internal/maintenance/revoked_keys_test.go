@@ -174,13 +174,22 @@ func TestRevocationOfAnIssuedKeyIsConfirmedOnlyInBothSites(t *testing.T) {
 	require.Error(t, f.objects.Member.RevokeAccessKey(ctx, id))
 }
 
-// The round trip delays the leader's commit index until after the cut.
+// The leader lacks its partner, so the other site cannot commit by itself, and the commit index arrives after the cut.
 func TestSiteThatIsCutOffAfterAChangeOfRecoveryKeysAppliesIt(t *testing.T) {
 	for _, revokesIssuedKey := range []bool{false, true} {
 		t.Run(fmt.Sprint("revocation ", revokesIssuedKey), func(t *testing.T) {
-			f := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1, RoundTrip: 100 * time.Millisecond}, maintenance.Config{Disabled: true})
+			f := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1}, maintenance.Config{Disabled: true})
+			clusterMap := f.objects.Member.GetMap()
+			leader := clusterMap.GetNode(clusterMap.GetPreferredLeader(cluster.ControlGroup))
+			f.waitUntil(func(c *assert.CollectT) { assert.Equal(c, leader.Name, f.readStatus().Groups[0].Leader) })
+			for _, node := range clusterMap.ListNodes(clusterpb.Role_ROLE_METADATA) {
+				if node.Site == leader.Site && node.Id != leader.Id {
+					f.KillNode(node.Name)
+				}
+			}
+			f.Links.SetRoundTrip(300 * time.Millisecond)
 			leaderSite, otherSite := "east", "west"
-			if f.objects.Member.GetMap().GetNode(f.objects.Member.GetMap().GetPreferredLeader(cluster.ControlGroup)).Site != leaderSite {
+			if leader.Site != leaderSite {
 				leaderSite, otherSite = otherSite, leaderSite
 			}
 			member, survivor := f.GetGateway(leaderSite).Objects.Member, f.GetGateway(otherSite).Objects.Member
