@@ -27,4 +27,4 @@ No such rollback exited with 0. Each time the status asked for a restore. In fiv
 In the sixth, the control group was lost before any shard had returned, so the status then asked to repeat the rollback.
 If the disk is lost before the group's first election, the rollback fails only at its timeout of 100 s.
 
-**Tests.** `TestGroupWithoutAnElectableLogIsLost` and `TestRestoreWaitsForASecondVoter`.
+**Tests.** `TestGroupWithoutAnElectableLogIsLost`, `TestRestoreWaitsForASecondVoter` and `TestRestoreFailsIfAGroupStaysLost`. Each fails without its part of the fix.

@@ -9,4 +9,4 @@ The status then no longer asked for a salvage, and neither `node remove` nor a l
 
 **Fix.** One request, with `accept_data_loss`. The salvage ends where it does without that flag: after a collection that has reached every storage node. No cost.
 
-**Test.** `TestRefusedDeleteKeptLeavesTheSalvagePending`, and `TestDeleteKeptIsRefusedAfterAnInterruptedSalvage` on real processes.
+**Test.** `TestRefusedDeleteKeptLeavesTheSalvagePending` fails without the fix. `TestDeleteKeptIsRefusedAfterAnInterruptedSalvage` runs the new request on real processes.

@@ -2,8 +2,9 @@
 
 **Found by** the model developer of the fix of [N440](n440-recovery-accepted-a-revoked-key.md), as its three limits.
 
-**A cut just after the change: fixed.** Revoking an issued key, or adding an administrator's, was confirmed once both sites had its log entry. The other site learned half a round trip later that the entry was committed.
-If it was cut off before, it never applied the entry, and accepted the key for a forced removal.
+**A cut just after the change: fixed.** Revoking an issued key, or adding an administrator's, was confirmed once both sites had its log entry. The other site normally commits it by itself, after a commit notice.
+While the leader's partner is down or slow, it learns of the commit half a round trip after the confirmation. If it was cut off before, it never applied the entry, and accepted the key for a forced removal.
+The first test had all replicas running, and so passed without the fix.
 
 The gateway now sends such a command twice. The duplicate changes nothing, but both sites must acknowledge it, and its append carries the commit index of the first.
 That costs these commands one more round trip between the sites. It needs no new message, and version 4 treats it as any resend.
