@@ -161,7 +161,7 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 		if _, isLost := v.DescribeStop(group); !isLost && !isRollback {
 			continue
 		}
-		r.groups, silentHosts = append(r.groups, group), append(silentHosts, v.ListSilentHosts(group)...)
+		r.groups, silentHosts = append(r.groups, group), append(silentHosts, listPossibleHolders(v, group)...)
 		switch source, _, err := chooseRestoreSource(v, group); {
 		case err != nil:
 			topology.AppendFormatted(&plan.Problems, "%v", err)
@@ -225,6 +225,22 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 			strings.Join(slices.Compact(silentHosts), ", "))
 	}
 	return r
+}
+
+// listPossibleHolders names the silent nodes that may have the current log of group. For a lost group those include
+// the unassigned ones of the data sites, because the replica of a dead only voter is reassigned although no other has copied it.
+func listPossibleHolders(v topology.View, group consensus.GroupID) []string {
+	names := v.ListSilentHosts(group)
+	if _, isLost := v.DescribeStop(group); !isLost {
+		return names
+	}
+	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
+		if v.Reports[rpc.NodeID(node.Id)] == nil && node.State != clusterpb.NodeState_NODE_STATE_REMOVED &&
+			slices.Contains(v.GetDataSites(), node.Site) && !slices.Contains(names, node.Name) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 // isBehindBackup compares indexes within an epoch, because a group that was rolled back may have elected higher terms

@@ -58,3 +58,23 @@ func TestBackupIsUploadedToAnAssignedReplica(t *testing.T) {
 		require.True(t, slices.Contains(v.GetReplicas(group), chooseUploadTarget(v, group, 0)), topology.FormatGroup(group))
 	}
 }
+
+func TestSilentUnassignedNodeMayHoldALostGroup(t *testing.T) {
+	const group, restoredTerm = 1, 1<<56 | 1
+	c := clustertest.New(t, clustertest.Options{ShardCount: 1, StorageNodesPerSite: 1})
+	member := c.ListNodes(clusterpb.Role_ROLE_METADATA)[0].Member
+	clusterMap, err := member.RefreshMap(t.Context())
+	require.NoError(t, err)
+	silentID := rpc.ComputeNodeID("east-metadata-2")
+	replicas := slices.DeleteFunc(slices.Clone(clusterMap.GetReplicas(group)), func(id rpc.NodeID) bool { return id == silentID })
+	require.NoError(t, member.SetReplicas(t.Context(), group, replicas))
+	v := topology.View{Map: member.GetMap(), Reports: map[rpc.NodeID]*clusterpb.HostReport{}}
+	replica := &clusterpb.ReplicaReport{Group: group, Term: restoredTerm, LastTerm: 1, LastIndex: topology.EmptyLogIndex}
+	for _, id := range replicas {
+		v.Reports[id] = &clusterpb.HostReport{Replicas: []*clusterpb.ReplicaReport{replica}}
+	}
+	require.Empty(t, v.ListSilentHosts(group))
+	require.Equal(t, []string{"east-metadata-2"}, listPossibleHolders(v, group))
+	replica.LastTerm, replica.LastIndex, replica.Leader = restoredTerm, 100, uint32(replicas[0])
+	require.Empty(t, listPossibleHolders(v, group))
+}

@@ -1,0 +1,15 @@
+# N1154: a restore emptied a shard whose only voter was merely down
+
+**Found by** a model tester of the recoveries, on real processes.
+
+**Symptom.** In a rollback, the node that had installed a shard's backup crashed after the other replicas were reset, and stayed down for `--replica-rebuild-delay`.
+`admin restore --yes` then continued the shard empty without `--force`. The node returned on its intact disk and was discarded, and 9 and 16 of 20 saved objects gave 404. Their bytes were kept.
+
+**Cause.** The controller reassigns the replicas of a dead node also in a group without a leader, and the restore required answers only from the assigned nodes.
+
+**Fix.** For a lost group, every metadata node of a data site must answer, unless it has been removed.
+Reassigning nothing without a leader was not tried: it changes the controller's behavior in every outage.
+
+**Cost.** A restore needs `--force` while a metadata node without a replica of that group is down.
+
+**Test.** `TestSilentUnassignedNodeMayHoldALostGroup`.
