@@ -148,3 +148,5 @@ Both builds had their usual latency 5 to 10 s after the clients had stopped. The
 **Still open.** Past the bound, refusals are as before (`TestKnownBugLargeBacklogSustainsAnOverload`). The three scripts had no quiet cores. On eight, whose peak was 2,200 to 2,600 a second, a build without the budget confirmed the whole
 rate in every period of the pause and of the burst, without an error. But the first failed by a p50 of 833 ms, and the second gave no verdict.
 With the budget, at 4,941 a second, the pause script also failed: every PUT was confirmed and the p50 was 79 ms 30 s after the pause, but then rose to 737 ms. The cause was not examined. The 140 s script was not run.
+
+A model tester found that `TestKnownBugLargeBacklogSustainsAnOverload` also collapses if the model may hold any number of requests. So it shows the overload, but does not show that the bound on held requests is its cause.

@@ -7,7 +7,7 @@ import (
 	"github.com/mobula-store/mobula/internal/testenv"
 )
 
-// The clients never give up, and their backlog of 100,000 is more than the gateway can hold.
+// The clients never give up, and leave a backlog of 100,000.
 func TestKnownBugLargeBacklogSustainsAnOverload(t *testing.T) {
 	model := newQueueModel()
 	model.refusalCost, model.retryDelay = 0.6, 25*time.Millisecond
