@@ -17,11 +17,11 @@ const (
 	userHashBits  = 28
 )
 
-// computeUserID returns an ID that no user of m has.
+// computeUserID returns an ID above those of the users of m, so that listings keep the order of creation.
 func computeUserID(m *Map, firstKey *clusterpb.AccessKey) uint64 {
-	id := uint64(firstKey.GetCreatedUnixMs()/1000)<<userHashBits | xxhash.Sum64String(firstKey.GetId())>>(64-userHashBits)
-	for m.users[timedUserFlag|id%timedUserFlag] != nil {
-		id++
+	base := timedUserFlag | (uint64(firstKey.GetCreatedUnixMs()/1000)<<userHashBits)%timedUserFlag
+	for id := range m.users {
+		base = max(base, id+1)
 	}
-	return timedUserFlag | id%timedUserFlag
+	return base + xxhash.Sum64String(firstKey.GetId())>>(64-userHashBits)
 }

@@ -17,7 +17,7 @@ An offset of the IDs would break the comparisons of IDs with versions in a resto
 Skipping the IDs that jobs record was rejected, by reasoning: `admin user add` would read every job and need every shard, and a removed job's record has no owner ID.
 
 That left the lost user's intermediate outputs, images and running jobs to the new one. So since format version 5, a user's ID is its creation time and 28 bits of its first key's random ID, in a range of its own.
-Both were in the command already, and no code compares a user's ID with a map version. Random bits alone would change which administrator is the first. The ID takes 9 bytes instead of 1 or 2 in a bucket's or job's record.
+Both were in the command already, and no code compares a user's ID with a map version. Random bits alone would change which administrator is the first. The first version ordered the users of one second at random, which made `TestManagesUsersKeysGroupsAndGrants` fail by chance, so an ID now also exceeds all present ones (`TestUserIDsOfOneSecondIncrease`). The ID takes 9 bytes instead of 1 or 2 in a bucket's or job's record.
 
 A bucket's creation that is in progress during the rollback was not reproduced.
 
