@@ -206,10 +206,11 @@ Neither log was kept, so these are causes that reproduce a failure, not proof th
 `TestEarlyHedgeTriesOneOtherReplicaDuringWaitForCredit` failed 35 of 300 runs, in simulated time. The end of a request's context fails its first attempt, and that failure makes the next one due at once.
 Go's `select` chooses among ready cases at random, so one time in eight the router started an attempt that nobody waited for. The fault was the router's, which now checks the context first.
 
-## Three failures by chance
+## Four failures by chance
 
 | Test | Cause | Change |
 | --- | --- | --- |
 | `TestKnownBugTransientDamageOfAnInputPasses` | The node's first scrub [corrected the damage](bugs/n257-input-damaged-after-its-check.md) before the task read it | The test disables maintenance |
 | `TestBatchLeavesADamagedInputToItsOwnRun` | On a busy machine the batch ended by its 100 ms before it reached the damaged input | The test continues the batch, as a node does, and still requires exactly one result |
 | `TestEveryWayToReadAnInputIsObserved` | A bug of the product: [N1171](bugs/n1171-reads-of-an-undumpable-orphan.md) | Fixed, with a case that forces the order |
+| `TestAsOrdinaryUser` | It repeats a whole package, and gave that 5 minutes. While a hypervisor took a third of the cores or more, the tests were still advancing at that limit | The repetition gets the time that its parent has left. No test's own limit has changed |

@@ -38,7 +38,11 @@ func TestAsOrdinaryUser(t *testing.T) {
 		t.Skip("the tests already run as an ordinary user")
 	}
 	t.Parallel()
-	command := exec.Command(ownExecutable, "-test.timeout=5m", "-test.parallel="+flag.Lookup("test.parallel").Value.String())
+	var timeout time.Duration
+	if deadline, hasDeadline := t.Deadline(); hasDeadline {
+		timeout = time.Until(deadline) * 9 / 10 // The child reports a hang before this process ends.
+	}
+	command := exec.Command(ownExecutable, "-test.timeout="+timeout.String(), "-test.parallel="+flag.Lookup("test.parallel").Value.String())
 	command.Dir = "/"
 	command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: ordinaryUserID, Gid: ordinaryUserID}}
 	output, err := command.CombinedOutput()
