@@ -13,3 +13,6 @@ Reassigning nothing without a leader was not tried: it changes the controller's 
 **Cost.** A restore needs `--force` while a metadata node without a replica of that group is down.
 
 **Test.** `TestSilentUnassignedNodeMayHoldALostGroup`.
+
+**What failed.** The first version also applied while the control group was lost. The gateway then has only an old map, which listed removed nodes, so `TestRestoreAfterMostInitialMetadataNodesWereReplaced` was refused.
+In that state only the assigned nodes count, as before. So a shard's reassigned only voter is still overlooked if the control group is lost after the reassignment.

@@ -229,9 +229,11 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 
 // listPossibleHolders names the silent nodes that may have the current log of group. For a lost group those include
 // the unassigned ones of the data sites, because the replica of a dead only voter is reassigned although no other has copied it.
+// A lost control group reassigns nothing, and the map that stands in for it may list nodes that were removed long ago.
 func listPossibleHolders(v topology.View, group consensus.GroupID) []string {
 	names := v.ListSilentHosts(group)
-	if _, isLost := v.DescribeStop(group); !isLost {
+	_, isControlLost := v.DescribeStop(cluster.ControlGroup)
+	if _, isLost := v.DescribeStop(group); !isLost || isControlLost {
 		return names
 	}
 	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
