@@ -116,12 +116,16 @@ func (b *scriptBuilder) planStage(stage *syntax.Stmt) stagePlan {
 // planLet passes any value, as for ((...)), unless status 1 may also be that of a redirection.
 func (b *scriptBuilder) planLet(stage *syntax.Stmt) stagePlan {
 	plan := stagePlan{name: "let", kind: contentsStage, mayHideArithmeticError: true}
-	// Within let, the parser takes a redirection for a comparison.
-	_, isClause := stage.Cmd.(*syntax.LetClause)
-	if slices.ContainsFunc(stage.Redirs, mayRedirectionFail) || isClause && strings.ContainsAny(GetSource(b.source, stage.Cmd), "<>") {
+	if b.hasFallibleRedirection(stage) {
 		plan.kind = predicateStage
 	}
 	return plan
+}
+
+// hasFallibleRedirection includes the redirections within let, which the parser takes for comparisons.
+func (b *scriptBuilder) hasFallibleRedirection(stage *syntax.Stmt) bool {
+	_, isClause := stage.Cmd.(*syntax.LetClause)
+	return slices.ContainsFunc(stage.Redirs, mayRedirectionFail) || isClause && strings.ContainsAny(GetSource(b.source, stage.Cmd), "<>")
 }
 
 func (b *scriptBuilder) planCall(stage *syntax.Stmt, words []*syntax.Word) stagePlan {
@@ -196,7 +200,8 @@ func (b *scriptBuilder) addPipeline(stages []*syntax.Stmt, at position) {
 	}
 	for index, stage := range stages {
 		plan := b.planStage(stage)
-		if _, isCall := stage.Cmd.(*syntax.CallExpr); plan.runsShellCode || plan.mayHideArithmeticError {
+		_, isCall := stage.Cmd.(*syntax.CallExpr)
+		if plan.runsShellCode || plan.mayHideArithmeticError || !isCall && plan.mayPassWithStatusOne(getTested(index)) && b.hasFallibleRedirection(stage) {
 			plan = stagePlan{name: "subshell", kind: subshellStage, runsShellCode: true}
 		} else if isCall && plan.mayPassWithStatusOne(getTested(index)) && mayFailToStart(stage) {
 			plan.kind, plan.nameWord, plan.mayFork, b.pipelinePositions[stage] = subshellStage, "", false, [2]int{index, len(stages)}
@@ -279,7 +284,7 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 	addContents := func() { b.addContents(stage, at) }
 	call, _ := stage.Cmd.(*syntax.CallExpr)
 	isCall := call != nil && len(call.Args) > 0
-	if isCall && plan.mayPassWithStatusOne(at.tested) && slices.ContainsFunc(stage.Redirs, mayRedirectionFail) {
+	if plan.mayPassWithStatusOne(at.tested) && b.hasFallibleRedirection(stage) {
 		plan.requiredBit = cmp.Or(plan.functionBit, runBit)
 	}
 	if isCall && !plan.runsShellCode && b.addBuiltin(stage, call, plan, at) {
@@ -301,7 +306,7 @@ func (b *scriptBuilder) addCommand(stage *syntax.Stmt, at position) {
 		addContents = func() {
 			b.wrap(start, stage.Cmd.End().Offset(), "{ ", "; "+b.formatUnlessZero("$?", `_mb_mark "$_"`+keepStatus)+"; }", func() { b.addContents(stage, at) })
 		}
-	case plan.requiredBit == runBit && (IsBuiltin(plan.name) || plan.nameWord != "" || b.inheritsErrorTrap && b.setsTraps || !at.isFinal && b.hasRedirectionSideEffect(stage)):
+	case plan.requiredBit == runBit && (!isCall || IsBuiltin(plan.name) || plan.nameWord != "" || b.inheritsErrorTrap && b.setsTraps || !at.isFinal && b.hasRedirectionSideEffect(stage)):
 		// In _mb_run, a builtin would act on that function's arguments, variables, loops and descriptors. An inherited ERR trap would run there too.
 		plan.hasRunMarker = true
 		addContents = func() { b.addRunMarker(stage, at) }

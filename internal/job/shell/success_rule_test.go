@@ -420,6 +420,23 @@ func TestEveryFormOfLetIsAPredicate(t *testing.T) {
 	runRuleCases(t, append(cases, ruleCase{`f() { let 'n=list[$#]+1' && echo $n; }; export -f f; bash -c 'f a.bam'`, ""}))
 }
 
+func TestFailedRedirectionOfAKeywordIsNoAnswer(t *testing.T) {
+	var cases []ruleCase
+	for _, call := range []string{"let x=n", "let 'x = n'", "let x=(n+0)", "builtin let x=n", "a=1 let x=n", "[[ a == b ]]", "[[ $n -gt 1 ]]", "((n))", "declare -p absent 2>/dev/null"} {
+		for _, form := range []string{"CALL && echo a; echo end", "f() { CALL && echo a; }; f; echo end", "(CALL) && echo a; echo end", "true | CALL && echo a; echo end"} {
+			command := "n=0; let 1 </dev/null && :; " + strings.Replace(form, "CALL", call+" REDIRECTION", 1)
+			for _, redirection := range []string{"</missing", "<missing", ">absent/f", "2>>absent/f", "&>absent/f"} {
+				cases = append(cases, ruleCase{strings.Replace(command, "REDIRECTION", redirection, 1), "status 1"})
+			}
+			for _, redirection := range []string{"</dev/null", "<$F", ">log", "2>>log"} {
+				cases = append(cases, ruleCase{strings.Replace(command, "REDIRECTION", redirection, 1), ""})
+			}
+		}
+		cases = append(cases, ruleCase{"n=1; if " + call + " <missing; then :; fi 2>log; { " + call + " <missing || echo b; } 2>log", ""})
+	}
+	runRuleCases(t, cases)
+}
+
 func TestLetPassesWithAnyValue(t *testing.T) {
 	runRuleCases(t, []ruleCase{
 		{"n=0; let n++; echo $? $n; builtin let n-- n; echo $?; (let 0); x=$(let 0); true | let 0; let 0 & wait; let 0", ""},
