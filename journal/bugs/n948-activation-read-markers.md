@@ -9,7 +9,7 @@
 **Fix, in part.** A plain value is a shell variable that is exported only after the scripts, so no program sees it. Other values, and variables that select code, remain markers.
 
 The scripts then run with two forms of marker, one of which keeps the value's plain text and its colons. If a variable differs between them, and not between two runs with one form, or has a piece of a marker, the import is refused.
-That finds edits of a suffix or an element, and tests for a substring. An empty value needs no marker.
+That finds edits of a suffix or an element, and tests for a substring. An empty value needs no marker. [N1221](n1221-activation-ignored-unset.md) adds a third form.
 
 That first fix also gave the image the importer's `UID` in place of the base's, because bash ignores an assignment to it. The variables that bash sets itself are now neither passed nor taken.
 

@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/mobula-store/mobula/internal/imagefile"
 )
@@ -27,6 +28,7 @@ const plainCharacters = `\w./:+=,@%-`
 
 var (
 	plainAssignmentPattern  = regexp.MustCompile(`^[A-Za-z]\w*=[` + plainCharacters + `]*$`)
+	identifierPattern       = regexp.MustCompile(`^[A-Za-z_]\w*$`)
 	specialCharacterPattern = regexp.MustCompile(`[^` + plainCharacters + `]`)
 	// activeNamePattern matches the variables by which the shell, the loader or an interpreter selects code.
 	activeNamePattern = regexp.MustCompile(`^(BASH|LD_|PERL|PYTHON|GLIBC_)|(PATH|OPTS?|OPTIONS|LIBS?)$|^ENV$`)
@@ -37,6 +39,9 @@ var (
 
 // taskHomeDirectory replaces the temporary $HOME of the scripts in their values.
 const taskHomeDirectory = "/work"
+
+// unsetValue is conda's value for a variable that has been unset.
+const unsetValue = "***unset***"
 
 // activateConda adds the variables that `conda activate` would set for prefix.
 func (b *Builder) activateConda(ctx context.Context, prefix string) error {
@@ -59,7 +64,11 @@ func (b *Builder) activateConda(ctx context.Context, prefix string) error {
 	values, err := run.findValues(ctx)
 	assignments := b.config.Environment
 	for name, value := range values {
-		assignments = append(assignments, name+"="+value)
+		if value == unsetValue {
+			assignments = slices.DeleteFunc(assignments, func(assignment string) bool { return strings.HasPrefix(assignment, name+"=") })
+		} else {
+			assignments = append(assignments, name+"="+value)
+		}
 	}
 	b.setEnvironment(assignments)
 	return err
@@ -84,6 +93,17 @@ func formatSimilarMarker(name, value string) string {
 	return start + strings.ReplaceAll(specialCharacterPattern.ReplaceAllString(value, "_"), ":", ":"+start)
 }
 
+// formatSpecialMarker has each special character of value once. No text of the base accompanies them, and each precedes markerDirectory.
+func formatSpecialMarker(name, value string) string {
+	marker := formatOpaqueMarker(name, value)
+	for character := range rune(utf8.RuneSelf) {
+		if strings.ContainsRune(value, character) && specialCharacterPattern.MatchString(string(character)) {
+			marker += string(character) + markerDirectory
+		}
+	}
+	return marker
+}
+
 // findValues returns the variables that the scripts set. A marker stands for its value only in a concatenation, so it fails if they depend on the marker's form.
 func (a activation) findValues(ctx context.Context) (map[string]string, error) {
 	values, markedNames, err := a.runScripts(ctx, formatOpaqueMarker)
@@ -91,12 +111,14 @@ func (a activation) findValues(ctx context.Context) (map[string]string, error) {
 		return values, err
 	}
 	similar, _, similarErr := a.runScripts(ctx, formatSimilarMarker)
+	special, _, specialErr := a.runScripts(ctx, formatSpecialMarker)
 	repeated, _, repeatedErr := a.runScripts(ctx, formatOpaqueMarker) // A value such as the time differs anyway.
-	if err := cmp.Or(similarErr, repeatedErr); err != nil {
+	if err := cmp.Or(similarErr, specialErr, repeatedErr); err != nil {
 		return nil, err
 	}
-	for _, name := range slices.AppendSeq(slices.Collect(maps.Keys(values)), maps.Keys(similar)) {
-		if strings.Contains(values[name], markerDirectory) || values[name] != similar[name] && values[name] == repeated[name] {
+	for _, name := range slices.Concat(slices.Sorted(maps.Keys(values)), slices.Sorted(maps.Keys(similar)), slices.Sorted(maps.Keys(special))) {
+		dependsOnForm := values[name] != similar[name] || values[name] != special[name]
+		if strings.Contains(values[name], markerDirectory) || dependsOnForm && values[name] == repeated[name] {
 			return nil, fmt.Errorf("a script of etc/conda/activate.d derives %s from the text of one of the base's variables %v, which scripts do not see here; "+
 				"set that variable with 'conda env config vars', or give --no-activation", name, markedNames)
 		}
@@ -104,7 +126,7 @@ func (a activation) findValues(ctx context.Context) (map[string]string, error) {
 	return values, nil
 }
 
-// runScripts returns the variables that the scripts set, with each marker replaced, and the variables that had one.
+// runScripts returns the variables that the scripts set, with each marker replaced or as unsetValue, and the variables that had one.
 func (a activation) runScripts(ctx context.Context, formatMarker func(name, value string) string) (values map[string]string, markedNames []string, _ error) {
 	home, err := os.MkdirTemp("", "mobula-activation-")
 	if err != nil {
@@ -132,8 +154,14 @@ func (a activation) runScripts(ctx context.Context, formatMarker func(name, valu
 		return nil, nil, errors.Join(fmt.Errorf("a script of etc/conda/activate.d has ended the shell: %.1000q", &stderr), err)
 	}
 	values, replacer := map[string]string{}, strings.NewReplacer(replacements...)
+	for _, assignment := range slices.Concat(a.base, a.own) {
+		if name, _, _ := strings.Cut(assignment, "="); canBeUnset(name) {
+			values[name] = unsetValue
+		}
+	}
 	for assignment := range strings.SplitSeq(strings.TrimSuffix(string(output), "\x00"), "\x00") {
 		name, value, _ := strings.Cut(assignment, "=")
+		delete(values, name)
 		if slices.Contains(environment, assignment) || shellNamePattern.MatchString(name) {
 			continue
 		}
@@ -146,6 +174,12 @@ func (a activation) runScripts(ctx context.Context, formatMarker func(name, valu
 		values[name] = replacer.Replace(value)
 	}
 	return values, markedNames, nil
+}
+
+// canBeUnset reports whether only a script's unset keeps bash from exporting the variable, and whether a task can do without it.
+func canBeUnset(name string) bool {
+	isBashName := shellNamePattern.MatchString(name) || strings.HasPrefix(name, "BASH_") && name != "BASH_ENV"
+	return identifierPattern.MatchString(name) && !isBashName && name != "PATH"
 }
 
 // checkLeadingDirectories fails if searchPath selects another program than a task's PATH, which starts with the prefix's bin.
@@ -175,7 +209,6 @@ func listLocalFiles(directory, pattern string) (paths []string) {
 
 // readCondaVariables returns the variables of packages, and then those of `conda env config vars`.
 func readCondaVariables(prefix string) (assignments []string, err error) {
-	const unsetValue = "***unset***"
 	var state struct {
 		Variables map[string]string `json:"env_vars"`
 	}

@@ -164,14 +164,27 @@ func TestActivationThatEditsAMarkerIsRefused(t *testing.T) {
 	base := []string{"GENOME=/my ref/hg38.fa", "PYTHONPATH=/opt/a:/opt/b"}
 	for _, script := range []string{
 		`export A=${GENOME%.fa}`, `export A=$(dirname "$GENOME")`, `export A=${GENOME##*/}`, `export A=${PYTHONPATH%%:*}`,
+		`export A=${GENOME// /}`, `set -- $GENOME; export A=$1`, `[[ $GENOME != *' '* ]] || export A=1`,
 		`[[ $GENOME != *hg38* ]] || export A=1`, `[[ $GENOME == *hg38* ]] || export A=1`,
 	} {
 		_, err := activateOnBase(t, script, base...)
 		require.ErrorContains(t, err, "derives A from", script)
 	}
+	for _, script := range []string{`GENOME=${GENOME// /}`, `[[ $GENOME != *hg38* ]] || unset GENOME`} {
+		_, err := activateOnBase(t, script, base...)
+		require.ErrorContains(t, err, "derives GENOME from", script)
+	}
 	environment, err := activateOnBase(t, `export A="$GENOME.fai" PYTHONPATH=/c:$PYTHONPATH TIME=$EPOCHREALTIME`, base...)
 	require.NoError(t, err)
 	require.Subset(t, environment, []string{"A=/my ref/hg38.fa.fai", "PYTHONPATH=/c:/opt/a:/opt/b"})
+}
+
+func TestActivationUnsetsVariables(t *testing.T) {
+	kept := []string{"BASH_FUNC_f%%=() { :; }", "EMPTY=", `FLAGS=-DA="$(b)" *; 'c'`, "KEPT=1", "PATH=/bin", "a.b=1"}
+	environment, err := activateOnBase(t, `unset GENOME PYTHONPATH OPTIONS BASH_ENV ABSENT; export COPY=$FLAGS`,
+		append([]string{"GENOME=hg38", "PYTHONPATH=/opt/a", "OPTIONS=-a -b", "BASH_ENV=/etc/profile"}, kept...)...)
+	require.NoError(t, err)
+	require.ElementsMatch(t, append(kept, `COPY=-DA="$(b)" *; 'c'`), environment)
 }
 
 func TestKnownBugProgramOfTheActivationLacksTheBasesVariables(t *testing.T) {
