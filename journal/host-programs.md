@@ -27,13 +27,44 @@ At first a commit waited for that write, which cost each job a round trip. Now b
 Putting the previous job's digests into the claim was rejected: a successor could not tell them from used ones, and would fail a job for an earlier update.
 Before format 5 is active the record has none, and nodes of version 4 report none.
 
-## What is not compared
+## Opened files
 
-Libraries, modules, data files, and scripts that are an interpreter's operand (N927). To see them, the tracer would have to stop at each `open`, which costs Python's start hundreds of stops, and a persistent process is not traced.
-A data file may have gigabytes, and compiled Python modules differ between equal installations. A walk of all visible files after each job takes 2.9 s of CPU time on each node, would fail jobs for any unrelated update,
-and cannot compare nodes. An image pins all of them.
+At first only executed files were compared, so a job could mix libraries, modules and scripts that are an interpreter's operand ([N927](bugs/n927-host-modules-are-mixed.md)).
 
-## Cost
+| Option | Verdict |
+| --- | --- |
+| The walk of `--reuse`, after each job | 2.9 s of CPU time on each node. It fails jobs for any unrelated update, and cannot compare nodes |
+| `/proc/PID/maps` at each exit | Only libraries |
+| A fanotify mark on the sandbox's mounts | No stops, but a mark on the host's file system needs real root. Reasoned, not built |
+| The rule in the runner's own filter, which its children inherit for free | The runner's own `open` would fail, since it has no tracer |
+| **A seccomp stop at each `open` for reading, in traced processes** | Chosen. The files join the programs' reports, so no message or stored shape changes |
+
+A right job must not fail, and equal installations differ in generated files: two runs of `python3 -m venv` differed in 411 of 859 files, all of them compiled modules.
+So a cached module is recorded as its source, `/etc` and package metadata are left out, and only ELF, ZIP and text are compared between nodes.
+Any other binary file, such as a JVM's `classes.jsa`, is reported only when it changes under a sandbox: then with both digests, which fails the job through the same comparison.
+
+Three kinds of process would have made the main job pay:
+
+| Process | Treatment |
+| --- | --- |
+| A fork of a shell server | It has the rule in its filter. With delegated programs it opens nothing for reading: the `bash` command had stops in a sandbox's first three tasks, and none later |
+| A persistent process | It is not traced, but its stage has first run in a traced process. Before each result the runner looks again at the host's files that such programs have opened, other than libraries. The main job has none |
+| A worker | It opens its input in each task, and cannot lose a filter. Once 1,000 such stops have cost more than its start, a worker without the filter replaces it, and the runner looks at all recorded files again after its first task. Tasks of over 20 ms keep the stops |
+
+CPU time of runner and programs in µs, `BenchmarkTasks`, two alternating runs of 300 tasks on one core at a load average of 150:
+
+| Task | Before | After |
+| --- | --- | --- |
+| `grep`, a filter | 127, 91 | 110, 105 |
+| `awk`, a persistent process | 822, 732 | 676, 925 |
+| `bash`, a fork with delegated programs | 3,665, 3,688 | 4,157, 4,057 |
+| `bash_awk`, the same | 4,342, 3,430 | 3,601, 4,870 |
+| `bash_files`, with new processes | 10,324, 10,517 | 9,841, 10,400 |
+| `python`, about 70 opens | 20,493, 19,464 | 24,260, 23,933 |
+
+Only the last row is beyond the noise. **Still missed:** binary data that differs between nodes; a module that one node finds in another directory; text beyond 64 MiB; and a file that only an untraced process opens.
+
+## Cost of the programs' digests
 
 A job on the host writes its record once more for each batch that follows new programs, normally once. Jobs in an image pay nothing.
 CPU time of the runner, three alternating runs on one core of a shared machine at a load average of 90, with the other changes of N796 to N824:

@@ -1,9 +1,14 @@
-# N927: a job on the host can mix versions of a library, a module or a data file
+# N927: a job on the host mixed versions of a library, a module or a script (partly open)
 
-**Found by** a model developer, as the rest of [K14](k14-host-programs-were-mixed.md). It is open.
+**Found by** a model developer, as the rest of [K14](k14-host-programs-were-mixed.md).
 
-**Symptom.** A script sources a file that is replaced during the job. The job succeeds with results of both versions.
+**Symptom.** A script sources a file that is replaced during the job, or that differs between nodes. The job succeeded with results of both versions.
 
-**Cause.** Only executed files are compared. [The journal](../host-programs.md#what-is-not-compared) says why.
+**Cause.** Only executed files were compared.
 
-**Test.** `TestKnownBugUpdatedModuleOfTheHostIsMixed`.
+**Fix.** A traced process stops at each `open` for reading, and the host's files are compared as its programs are. [The journal](../host-programs.md#opened-files) has the options and the cost.
+
+**Still open.** Above all, binary data that differs between nodes. Nothing tells a genome's index from a cache that each node has generated, and comparing those would fail right jobs.
+
+**Tests.** `TestJobFailsIfItsModuleIsUpdated`, `TestJobFailsOnlyIfItsNodesDifferInAModuleThatItUses`, `TestEachOpenedFileOfTheHostIsReported`, `TestChangeOfAnOpenedFileIsReportedOnEveryPath`,
+`TestWorkerWithoutStopsReportsAChangedModule`; `TestKnownBugBinaryDataOfTheHostIsNotCompared`.

@@ -5,6 +5,9 @@ import (
 	"github.com/mobula-store/mobula/internal/job/sandbox"
 )
 
+// maxListedFileCount keeps a message small if each task opens another file of the host.
+const maxListedFileCount = 1 << 16
+
 // hostProgramList has the host's programs that a job has used on this node, or for the pieces of its tasks on another.
 // Each session gets all of them, each no later than the first outcome that depends on it. The agent's mutex guards it.
 type hostProgramList struct {
@@ -35,6 +38,9 @@ func (a *Agent) addHostPrograms(j *jobState, programs ...*jobpb.HostProgram) {
 		list.isListed = map[sandbox.HostProgram]bool{}
 	}
 	for _, program := range programs {
+		if len(list.programs) >= maxListedFileCount && sandbox.IsOpenedFile(program.Name) {
+			continue
+		}
 		if key := (sandbox.HostProgram{Name: program.Name, Digest: program.Digest}); !list.isListed[key] {
 			list.isListed[key], list.programs = true, append(list.programs, program)
 		}

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/mobula-store/mobula/internal/job/sandbox/seccomp"
+	"github.com/mobula-store/mobula/internal/job/sandbox/trace"
 )
 
 // A child of bash that is about to execute a program can leave that to a resident. It stays stopped before its execve,
@@ -40,9 +41,13 @@ type delegatedCall struct {
 }
 
 // BuildDelegationFilter returns the seccomp filter of a shell server.
-func BuildDelegationFilter() []bpf.Instruction {
+func (r *Runner) BuildDelegationFilter() []bpf.Instruction {
+	var openRules []bpf.Instruction
+	if r.hostPrograms.root != nil {
+		openRules = trace.BuildOpenRules()
+	}
 	stop := bpf.RetConstant{Val: unix.SECCOMP_RET_TRACE}
-	return slices.Concat(
+	return slices.Concat(openRules,
 		[]bpf.Instruction{bpf.LoadAbsolute{Off: seccomp.NumberOffset, Size: 4}},
 		seccomp.CheckArgument(unix.SYS_PRLIMIT64, 2, seccomp.ReturnIfArgument(2, 0, seccomp.Allow), stop),
 		seccomp.ReturnIf(bpf.JumpEqual, stop, unix.SYS_EXECVE, unix.SYS_SETRLIMIT, unix.SYS_GETRUSAGE, unix.SYS_KILL,

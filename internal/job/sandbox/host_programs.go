@@ -22,7 +22,7 @@ import (
 // maxProgramStampCount bounds the paths that a runner remembers.
 const maxProgramStampCount = 4096
 
-// HostProgram is a file of the host that a task has executed, or that a fast path has stood in for.
+// HostProgram is a file of the host that a task has executed or opened, or that a fast path has stood in for.
 type HostProgram struct {
 	// Name is a base name if the default PATH leads to the file, whose directory may differ between nodes. Otherwise it is a path.
 	Name   string
@@ -34,6 +34,7 @@ type fileStamp struct {
 	id        inodeID
 	size      int64
 	changedAt unix.Timespec
+	isRegular bool
 }
 
 // hostProgramTracker is a runner's. Its zero value records nothing.
@@ -42,6 +43,13 @@ type hostProgramTracker struct {
 	// stampsByPath has the files that have been recorded.
 	stampsByPath map[string]fileStamp
 	unreported   []*sandboxpb.HostProgram
+	openedFiles  map[string]openedFile
+	// residentPaths are those of openedFiles that a program has opened which may become a resident.
+	residentPaths map[string]bool
+	// ownOpenCount counts the stops at other files than the host's.
+	ownOpenCount int
+	// skipsOpens is set by endOpenObservation, and hasUnobservedStart from each later start of a process until the next result.
+	skipsOpens, hasUnobservedStart bool
 	// err ends the runner, since a program without a digest could be any.
 	err error
 }
@@ -50,7 +58,9 @@ func newHostProgramTracker(root *sandboxpb.Root) hostProgramTracker {
 	if !root.IsOnHost {
 		return hostProgramTracker{}
 	}
-	return hostProgramTracker{root: root, stampsByPath: map[string]fileStamp{}}
+	return hostProgramTracker{
+		root: root, stampsByPath: map[string]fileStamp{}, openedFiles: map[string]openedFile{}, residentPaths: map[string]bool{},
+	}
 }
 
 // RecordProgram takes a program that a fast path may stand in for. Only the first call for a path looks at the file.
@@ -84,15 +94,22 @@ func (t *hostProgramTracker) recordExec(process trace.Process, path string) {
 
 // isHostPath adds the tool directories in /tmp to IsNodePath, and excludes the name that the kernel gives to a memfd.
 func (t *hostProgramTracker) isHostPath(path string) bool {
-	return IsNodePath(path) && !strings.HasPrefix(path, "/memfd:") || slices.ContainsFunc(t.root.ToolDirectories, func(directory []byte) bool {
-		return isInDirectory(path, string(directory))
-	})
+	return IsNodePath(path) && !strings.HasPrefix(path, "/memfd:") || t.isToolPath(path)
+}
+
+func (t *hostProgramTracker) isToolPath(path string) bool {
+	return slices.ContainsFunc(t.root.ToolDirectories, func(directory []byte) bool { return isInDirectory(path, string(directory)) })
+}
+
+// isInPrefix takes a path without links.
+func (t *hostProgramTracker) isInPrefix(path string) bool {
+	return slices.ContainsFunc(t.root.Prefixes, func(prefix []byte) bool { return isInDirectory(path, resolveHostPath(string(prefix))) })
 }
 
 func readFileStamp(path string) (fileStamp, error) {
 	var stat unix.Stat_t
 	err := unix.Stat(path, &stat)
-	return fileStamp{inodeID{stat.Dev, stat.Ino}, stat.Size, stat.Ctim}, err
+	return fileStamp{inodeID{stat.Dev, stat.Ino}, stat.Size, stat.Ctim, stat.Mode&unix.S_IFMT == unix.S_IFREG}, err
 }
 
 // recordFile takes a program's path, and the one at which it finds the content. It returns zero unless that is the node's.
@@ -108,9 +125,7 @@ func (t *hostProgramTracker) recordFile(path, contentPath string) fileStamp {
 		clear(t.stampsByPath)
 	}
 	t.stampsByPath[path] = stamp
-	resolved := resolveHostPath(path)
-	isInPrefix := func(prefix []byte) bool { return isInDirectory(resolved, resolveHostPath(string(prefix))) }
-	if slices.ContainsFunc(t.root.Prefixes, isInPrefix) || !t.isHostPath(resolved) {
+	if resolved := resolveHostPath(path); t.isInPrefix(resolved) || !t.isHostPath(resolved) {
 		return stamp
 	}
 	digest, err := computeFileDigest(contentPath)
@@ -149,10 +164,16 @@ func computeFileDigest(path string) (digest uint64, _ error) {
 		return 0, err
 	}
 	defer file.Close()
-	var buffer [32 << 10]byte
+	return extendDigest(0, file)
+}
+
+// digestBuffer belongs to the runner's only goroutine.
+var digestBuffer [32 << 10]byte
+
+func extendDigest(digest uint64, reader io.Reader) (uint64, error) {
 	for {
-		count, err := file.Read(buffer[:])
-		if digest = checksum.Update(digest, buffer[:count]); errors.Is(err, io.EOF) {
+		count, err := reader.Read(digestBuffer[:])
+		if digest = checksum.Update(digest, digestBuffer[:count]); errors.Is(err, io.EOF) {
 			return digest, nil
 		} else if err != nil {
 			return 0, err
@@ -162,7 +183,7 @@ func computeFileDigest(path string) (digest uint64, _ error) {
 
 // sendResult sends the reply that ends a request.
 func (r *Runner) sendResult(reply *sandboxpb.Reply) error {
-	if r.hostPrograms.err != nil {
+	if r.recheckOpenedFiles(); r.hostPrograms.err != nil {
 		return r.hostPrograms.err
 	}
 	reply.RunnerCpuNanoseconds, reply.ProgramCpuNanoseconds = int64(getCPUTime(unix.RUSAGE_SELF)), int64(r.programCPUTime)

@@ -73,6 +73,8 @@ func TestEachUsedProgramOfTheHostIsReported(t *testing.T) {
 	for _, root := range []Root{{Directory: image}, {Directory: image, IsOnHost: true, Prefixes: []string{"/opt/env"}}} {
 		s := f.newSandbox(Spec{Root: root})
 		s.requireOutput("cat -n", "")
-		require.Empty(t, takeDigests(s.Sandbox), "an image pins its programs")
+		for name := range takeDigests(s.Sandbox) {
+			require.True(t, root.IsOnHost && IsOpenedFile(name) && !strings.Contains(name, "/opt/env"), "an image pins %s", name)
+		}
 	}
 }

@@ -42,6 +42,7 @@ func (e *Execution) Start(stage Stage, program Program, descriptors []int) error
 	if e.readObserver != nil {
 		options.filter = e.readObserver.GetFilter()
 	}
+	options.filter = e.hostPrograms.addOpenRules(options.filter)
 	child, err := spawnProcess(program, descriptors, options)
 	if err != nil {
 		return err

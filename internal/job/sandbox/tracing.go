@@ -58,7 +58,7 @@ func (e *Execution) startTracing() {
 		e.observer = e.executor.NewObserver()
 		e.tracer = trace.NewTracer(e.observer, ptraceKey)
 		if e.hostPrograms.root != nil {
-			e.tracer.InspectProgram = e.hostPrograms.recordExec
+			e.tracer.InspectProgram, e.tracer.InspectOpen = e.hostPrograms.recordExec, e.hostPrograms.recordOpen
 		}
 		e.tracer.Intercept = func(process *trace.Suspension) bool { return e.executor.Intercept(e, process) }
 	}

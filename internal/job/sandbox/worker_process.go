@@ -214,7 +214,7 @@ func (w *workerProcess) acceptTask() (isAlive bool, err error) {
 		e.watchdog.nextCheck = e.GetDeadline()
 	}
 	w.task, w.startedTaskCount, w.stall = task, w.startedTaskCount+1, stallDetector{}
-	w.isVoid = !w.observeReads(task) || w.hasProcessEvents && e.observer.FinishTask(e) != nil
+	w.isVoid = !w.observeReads(task) || w.endOpenObservation() || w.hasProcessEvents && e.observer.FinishTask(e) != nil
 	w.hasProcessEvents = false
 	return !w.isVoid, nil
 }

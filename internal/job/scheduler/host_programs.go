@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	jobplan "github.com/mobula-store/mobula/internal/job/plan"
+	"github.com/mobula-store/mobula/internal/job/sandbox"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/wait"
 )
@@ -20,6 +21,8 @@ import (
 const (
 	// maxRecordedProgramCount bounds a record. Further programs are compared only until the scheduler changes.
 	maxRecordedProgramCount = 1024
+	// An opened file is recorded only among the first maxRecordedFileCount entries.
+	maxRecordedFileCount = 256
 	// A batch waits for the record if that lacks more than maxCarriedProgramCount programs.
 	maxCarriedProgramCount = 16
 )
@@ -58,16 +61,24 @@ func (s *hostProgramSet) add(programs []*jobpb.HostProgram) *jobpb.Failure {
 			if s.byName == nil {
 				s.byName = map[string]*jobpb.HostProgram{}
 			}
-			if s.byName[program.Name] = program; len(s.byName) <= maxRecordedProgramCount {
+			if s.byName[program.Name] = program; len(s.list()) < getRecordLimit(program) {
 				s.programs.Store(new(append(s.list(), program)))
 			}
 		case first.Digest != program.Digest:
-			return jobplan.NewFailure(api.ToolMismatch, "the program %s on node %s differs from the one that earlier tasks have "+
-				"used on node %s; make the nodes' programs agree and submit the job again, or pin them with --image",
-				program.Name, program.NodeName, first.NodeName)
+			return jobplan.NewFailure(api.ToolMismatch, "the %s on node %s differs from the one that earlier tasks have "+
+				"used on node %s; make the nodes' software agree and submit the job again, or pin it with --image",
+				sandbox.DescribeHostProgram(program.Name), program.NodeName, first.NodeName)
 		}
 	}
 	return nil
+}
+
+// getRecordLimit returns the number of entries from which the record does not take program.
+func getRecordLimit(program *jobpb.HostProgram) int {
+	if sandbox.IsOpenedFile(program.Name) {
+		return maxRecordedFileCount
+	}
+	return maxRecordedProgramCount
 }
 
 // compareHostPrograms runs on the loop, before the results that depend on programs reach the machine.

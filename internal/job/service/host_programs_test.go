@@ -13,7 +13,6 @@ import (
 	"github.com/mobula-store/mobula/internal/job/jobpb"
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func (f *fixture) requireToolMismatch(id string) {
@@ -95,14 +94,42 @@ func TestJobFailsIfItsNodesHaveDifferentPrograms(t *testing.T) {
 	f.requireToolMismatch(f.submitJob(spec))
 }
 
-func TestKnownBugUpdatedModuleOfTheHostIsMixed(t *testing.T) {
+func TestJobFailsIfItsModuleIsUpdated(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)
-	f.installTool("bin/aligner", "#!/bin/sh\n. "+f.installTool("lib/module", "echo 1\n")+"\n")
+	f.installTool("bin/aligner", "#!/bin/sh\n. "+f.installTool("lib/aligner.sh", "echo 1\n")+"\n")
 	id, _ := f.submitGatedJob()
-	f.installTool("lib/module", "echo 2\n")
+	f.installTool("lib/aligner.sh", "echo 2\n")
 	f.openGate()
-	f.waitForEnd(id, api.JobSucceeded)
-	output := f.readOutputs(id)
-	testenv.ExpectBugIf(t, "N927", output == "1\n2\n", "the job has succeeded with the outputs %q", output)
+	f.requireToolMismatch(id)
+}
+
+func TestJobFailsOnlyIfItsNodesDifferInAModuleThatItUses(t *testing.T) {
+	t.Parallel()
+	directories := map[bool]string{}
+	for isEast, version := range map[bool]string{true: "1", false: "2"} {
+		directories[isEast] = createToolDirectory(t)
+		tools := gatedFixture{fixture: &fixture{T: t}, gatePath: directories[isEast] + "/open"}
+		tools.installTool("bin/run-module", "#!/bin/sh\n. ${0%/*}/../lib/$1\n")
+		tools.installTool("lib/aligner", "echo "+version+"\n")
+		tools.installTool("lib/sorter", "echo same\n")
+	}
+	f := newFixture(t, nodetest.New(t, nodetest.Options{Jobs: true, StorageNodesPerSite: 1, Configure: func(config *node.Config) {
+		config.ToolDirectories = []string{directories[strings.HasPrefix(config.Name, clustertest.East)]}
+	}}))
+	// Each node runs one task, and the second job takes the first one's result.
+	submitToBothNodes := func(module string) (id string) {
+		spec := f.newSpec(mapPhase("run-module " + module))
+		f.setCordon("east-storage-1", false)
+		f.setCordon("west-storage-1", true)
+		f.putObjects(map[string]string{"in/east-" + module: "1\n"})
+		status, _ := f.runToEnd(spec, api.JobSucceeded)
+		f.setCordon("west-storage-1", false)
+		f.setCordon("east-storage-1", true)
+		f.putObjects(map[string]string{"in/west-" + module: "1\n"})
+		spec.Reuse = status.ID
+		return f.submitJob(spec)
+	}
+	f.waitForEnd(submitToBothNodes("sorter"), api.JobSucceeded)
+	f.requireToolMismatch(submitToBothNodes("aligner"))
 }

@@ -15,5 +15,7 @@ func CreateShellServer(runner *sandbox.Runner, bash sandbox.Program, handleLoss 
 	if !isSupported || changesLinking(bash) {
 		return nil, errors.ErrUnsupported
 	}
-	return runner.CreateResident(bash, installShellServer, handleLoss)
+	return runner.CreateResident(bash, func(pid int, ptraceKey uint64) (int64, error) {
+		return installShellServer(runner, pid, ptraceKey)
+	}, handleLoss)
 }

@@ -26,7 +26,7 @@ const (
 )
 
 // installShellServer takes a bash that was spawned like the child of installStub.
-func installShellServer(pid int, ptraceKey uint64) (memoryBytes int64, err error) {
+func installShellServer(runner *sandbox.Runner, pid int, ptraceKey uint64) (memoryBytes int64, err error) {
 	t := attachTracee(pid, ptraceKey)
 	defer t.memory.Close()
 	// Each fork copies the page table of a mapping that has been written to. That of the linker is short.
@@ -39,7 +39,7 @@ func installShellServer(pid int, ptraceKey uint64) (memoryBytes int64, err error
 	size := 2 * uint64(pageBytes)
 	base := t.injectSyscall(unix.SYS_MMAP,
 		0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS, ^uint64(0), 0)
-	s, err := generateShellStub(base, &opening, pidAddress)
+	s, err := generateShellStub(runner, base, &opening, pidAddress)
 	if err != nil {
 		return 0, err
 	}
@@ -91,9 +91,9 @@ func (t *tracee) findPIDVariable() (address uint64) {
 
 // generateShellStub returns the server's loop. Each fork continues with the registers of opening, as if that call had
 // returned startupDescriptor.
-func generateShellStub(base uint64, opening *unix.PtraceRegs, pidAddress uint64) (*stub, error) {
+func generateShellStub(runner *sandbox.Runner, base uint64, opening *unix.PtraceRegs, pidAddress uint64) (*stub, error) {
 	s := &stub{variablesAddress: base, constantsAddress: base + uint64(pageBytes)}
-	filter, err := s.addFilter(sandbox.BuildDelegationFilter())
+	filter, err := s.addFilter(runner.BuildDelegationFilter())
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,10 @@
 package persistent
 
-import "errors"
+import (
+	"errors"
+
+	"github.com/mobula-store/mobula/internal/job/sandbox"
+)
 
 // Every stage is started by execve on arm64.
 const isSupported = false
@@ -9,4 +13,4 @@ func installStub(int, uint64, stubOptions) (stackLayout, error) {
 	return stackLayout{}, errors.ErrUnsupported
 }
 
-func installShellServer(int, uint64) (int64, error) { return 0, errors.ErrUnsupported }
+func installShellServer(*sandbox.Runner, int, uint64) (int64, error) { return 0, errors.ErrUnsupported }

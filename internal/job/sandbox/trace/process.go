@@ -48,6 +48,11 @@ func (p Process) ReadDirectory() string {
 	return target
 }
 
+func (p Process) readDescriptorTarget(descriptor int) string {
+	target, _ := os.Readlink(p.GetDescriptorPath(descriptor))
+	return target
+}
+
 // ReadFirstArgument returns argv[0].
 func (p Process) ReadFirstArgument() string {
 	text, _ := os.ReadFile(p.threadDirectory + "/cmdline")

@@ -51,6 +51,8 @@ type Tracer struct {
 	Intercept func(*Suspension) bool
 	// InspectProgram is optional, and gets the path that a process has passed to a successful execve.
 	InspectProgram func(process Process, path string)
+	// InspectOpen is optional, and gets the absolute path of each call that BuildOpenRules stops.
+	InspectOpen func(process Process, path string)
 	// SyscallHook is optional, excludes Syscalls, and is set before Attach.
 	SyscallHook SyscallHook
 	// Err is set if a tracee could compute another result than without a tracer. The caller must then kill all of them.
@@ -202,6 +204,9 @@ func (t *Tracer) handleSyscall(stopped *thread) (isHeld bool) {
 		return false // After SIGKILL the tracee skips the call.
 	}
 	number := info.numberOrResult
+	if t.inspectOpen(stopped, call{number, info.arguments}) {
+		return false
+	}
 	isAnnouncement := t.watchReceivers(stopped, call{number, info.arguments})
 	if t.SyscallHook != nil {
 		return t.SyscallHook(stopped.threadID, uint32(number), info.arguments)

@@ -82,16 +82,23 @@ func (t tracee) readExecutedPath() string {
 			address = binary.NativeEndian.Uint64(entry[entryBytes/2:])
 		}
 	}
-	// A word of zeros follows the path on the stack.
+	return t.readPath(address)
+}
+
+// readPath returns "" if the string at address is unreadable or too long. An aligned word never reaches into the next page.
+func (t tracee) readPath(address uint64) string {
 	var text []byte
-	for address != 0 && bytes.IndexByte(text, 0) < 0 {
-		words, isReadable := t.readWords(address+uint64(len(text)), 1)
+	for skipped := address % 8; len(text) < unix.PathMax; skipped = 0 {
+		words, isReadable := t.readWords(address+uint64(len(text))-skipped, 1)
 		if !isReadable {
-			return ""
+			break
 		}
-		text = binary.NativeEndian.AppendUint64(text, words[0])
+		part, _, isComplete := bytes.Cut(binary.NativeEndian.AppendUint64(nil, words[0])[skipped:], []byte{0})
+		if text = append(text, part...); isComplete {
+			return string(text)
+		}
 	}
-	return unix.ByteSliceToString(text)
+	return ""
 }
 
 func (t tracee) getProcPath(name string) string {
