@@ -25,6 +25,7 @@ The runner computes the CRC-64, because a sandbox keeps the mounts of its start,
 The accepted results then all have the first digests. A successor and a job that reuses them need those, so they are written to the record. A checkpoint a second later would leave a gap.
 At first a commit waited for that write, which cost each job a round trip. Now both travel together, and the results of those batches carry the digests that the record still lacks, up to 16.
 Putting the previous job's digests into the claim was rejected: a successor could not tell them from used ones, and would fail a job for an earlier update.
+A job takes an earlier one's digests only with its results. At first it did so whenever the clocks showed no change, so with a gateway's clock ahead, `--reuse` after an update took no result and still failed.
 Before format 5 is active the record has none, and nodes of version 4 report none.
 
 ## Opened files

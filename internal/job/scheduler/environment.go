@@ -57,10 +57,8 @@ func (r *runner) prepareEnvironment(changes service.HostChanges) (*jobpb.Record,
 	if !hasSameFiles(retried) {
 		record.RetryOfId = ""
 	}
-	for _, earlier := range []*jobpb.Record{reused, retried} {
-		if hasSameFiles(earlier) {
-			r.postHostPrograms(earlier.HostPrograms)
-		}
+	if hasSameFiles(retried) && retried.GetInit().GetArchive() != nil {
+		r.postHostPrograms(retried.HostPrograms) // The job may have taken the files of its init command.
 	}
 	return record, nil
 }

@@ -60,6 +60,7 @@ func (r *runner) addInputTasks(finished rowKeySet) error {
 		return err
 	}
 	defer reusable.Close()
+	r.postHostPrograms(reusable.HostPrograms)
 	defer r.memory.reusableSize.Add(-reusable.EstimateSize())
 	group, groupContext := errgroup.WithContext(ctx)
 	for shard, scan := range scans {

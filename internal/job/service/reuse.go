@@ -94,6 +94,9 @@ const maxReusableRunSize = 512 << 20
 // ReusableOutputs holds the results that a job may take over. Each entry is the result of formatReusePrefix, the number
 // of its job among those that were loaded, and an encoded jobpb.ReusedOutput. The zero value is empty.
 type ReusableOutputs struct {
+	// HostPrograms are those in the records of the jobs whose results are entries.
+	HostPrograms []*jobpb.HostProgram
+
 	entries  *sortedlist.List
 	jobCount byte
 }
@@ -144,6 +147,7 @@ func (r *ReusableOutputs) addJobs(ctx context.Context, records *metadata.Client,
 		}
 		previous, err := job.GetRecord(ctx, records, id)
 		if r.jobCount++; err == nil && !previous.Removed && canReuseResults(previous.Plan, record.Plan) {
+			r.HostPrograms = append(r.HostPrograms, previous.HostPrograms...)
 			err = records.ScanResults(ctx, id, 0, true, func(rows []*metadatapb.TaskResult) error {
 				return r.addRows(previous, rows, changes)
 			})
