@@ -3,12 +3,12 @@ package cluster
 import (
 	"context"
 	"crypto/rand"
-	"time"
 
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/invocation"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // The mutations in this file are applied at most once and are in GetMap on return. They are durable
@@ -73,7 +73,7 @@ func (m *Member) CreateBucket(ctx context.Context, name string, ownerID uint64) 
 
 // CreateBucketWithLock is CreateBucket that also enables versioning and Object Lock, unless lock is nil.
 func (m *Member) CreateBucketWithLock(ctx context.Context, name string, ownerID uint64, lock *clusterpb.ObjectLock) (*clusterpb.Bucket, error) {
-	bucket := &clusterpb.Bucket{Name: name, OwnerId: ownerID, CreatedUnixMs: time.Now().UnixMilli(), ObjectLock: lock}
+	bucket := &clusterpb.Bucket{Name: name, OwnerId: ownerID, CreatedUnixMs: wallclock.Now().UnixMilli(), ObjectLock: lock}
 	if lock != nil {
 		bucket.Versioning = clusterpb.Versioning_VERSIONING_ENABLED
 	}
@@ -115,7 +115,7 @@ func (m *Member) SetCopiesPerSite(ctx context.Context, bucketID uint64, count ui
 
 func generateAccessKey(userID uint64) *clusterpb.AccessKey {
 	credentials := generateCredentials()
-	return &clusterpb.AccessKey{Id: credentials.AccessKey, Secret: credentials.SecretKey, UserId: userID, CreatedUnixMs: time.Now().UnixMilli()}
+	return &clusterpb.AccessKey{Id: credentials.AccessKey, Secret: credentials.SecretKey, UserId: userID, CreatedUnixMs: wallclock.Now().UnixMilli()}
 }
 
 // CreateUser creates a user with one access key. It fails with Conflict if the name is taken.
@@ -161,7 +161,7 @@ func (m *Member) addKey(ctx context.Context, key *clusterpb.AccessKey) (*cluster
 func (m *Member) SetNodeState(ctx context.Context, id rpc.NodeID, state clusterpb.NodeState) error {
 	node := &clusterpb.Node{Id: uint32(id), State: state}
 	if state == clusterpb.NodeState_NODE_STATE_REMOVED {
-		node.RemovedUnixMs = time.Now().UnixMilli()
+		node.RemovedUnixMs = wallclock.Now().UnixMilli()
 	}
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_SetNodeState{SetNodeState: node}})
 }

@@ -29,9 +29,13 @@ const (
 
 var getClockMethod = rpc.NewMethod[rpc.Empty, maintenancepb.Clock]("maintenance.GetClock", rpc.Control)
 
-func serveClock(transport *rpc.Transport, getTime func() time.Time) {
+func serveClock(transport *rpc.Transport, config Config) {
 	getClockMethod.Handle(transport, func(context.Context, rpc.NodeID, *rpc.Empty) (*maintenancepb.Clock, error) {
-		return &maintenancepb.Clock{UnixMs: getTime().UnixMilli()}, nil
+		clock := &maintenancepb.Clock{UnixMs: config.GetTime().UnixMilli()}
+		if agreed, isAgreed := config.GetAgreedTime(); isAgreed {
+			clock.AgreedUnixMs = agreed.UnixMilli()
+		}
+		return clock, nil
 	})
 }
 
@@ -41,6 +45,13 @@ type clockBounds struct {
 	notAhead, notBehind time.Time
 	// upperLimit is that stricter one: some correct clock has not passed it if most replicas are correct.
 	upperLimit time.Time
+}
+
+// clockReading is the result of readClocks.
+type clockReading struct {
+	clockBounds
+	// agreedTimes has the corrected times of the replicas that have seen most clocks agree.
+	agreedTimes []time.Time
 }
 
 // computeClockBounds requires the readings of a majority of replicaCount. Those that are missing may be the correct ones.
@@ -56,12 +67,12 @@ func ReadReachedTime(ctx context.Context, member *cluster.Member, shardID uint32
 }
 
 // readClocks asks the shard's replicas, until most of them agree. Its bounds hold at its return.
-func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (clockBounds, error) {
+func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (clockReading, error) {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
 	replicas, startTime := member.GetMap().GetReplicas(cluster.GetShardGroup(shardID)), time.Now()
 	// Each replica's clock was between these at startTime.
-	var earliest, latest []time.Time
+	var earliest, latest, agreedTimes []time.Time
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
 	for _, replica := range replicas {
@@ -71,6 +82,9 @@ func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (cl
 				mutex.Lock()
 				defer mutex.Unlock()
 				earliest, latest = append(earliest, reading.Add(-roundTrip)), append(latest, reading)
+				if clock.AgreedUnixMs != 0 {
+					agreedTimes = append(agreedTimes, time.UnixMilli(clock.AgreedUnixMs).Add(-roundTrip))
+				}
 				if len(latest) > len(replicas)/2 {
 					if bounds := computeClockBounds(latest, len(replicas)); bounds.upperLimit.Sub(bounds.notAhead) <= agreedClockSpread {
 						cancel()
@@ -81,10 +95,13 @@ func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (cl
 	}
 	calls.Wait()
 	if len(latest) <= len(replicas)/2 {
-		return clockBounds{}, rpc.Errorf(rpc.NotReady, "%d of the %d replicas of shard %d reported their time, expected a majority", len(latest), len(replicas), shardID)
+		return clockReading{}, rpc.Errorf(rpc.NotReady, "%d of the %d replicas of shard %d reported their time, expected a majority", len(latest), len(replicas), shardID)
 	}
 	lower, upper, elapsed := computeClockBounds(earliest, len(replicas)), computeClockBounds(latest, len(replicas)), time.Since(startTime)
-	return clockBounds{lower.notAhead.Add(elapsed), upper.notBehind.Add(elapsed), upper.upperLimit.Add(elapsed)}, nil
+	for index := range agreedTimes {
+		agreedTimes[index] = agreedTimes[index].Add(elapsed)
+	}
+	return clockReading{clockBounds{lower.notAhead.Add(elapsed), upper.notBehind.Add(elapsed), upper.upperLimit.Add(elapsed)}, agreedTimes}, nil
 }
 
 // FollowClocks keeps package wallclock within the clocks of the first shard's replicas, until ctx ends.
@@ -96,7 +113,7 @@ func FollowClocks(ctx context.Context, member *cluster.Member, logger *slog.Logg
 			wait.Pause(ctx, clockRetryInterval)
 			continue
 		}
-		wallclock.SetBounds(time.Now(), clocks.notAhead, clocks.upperLimit)
+		wallclock.SetBounds(time.Now(), clocks.notAhead, clocks.upperLimit, clocks.agreedTimes...)
 		if offset := time.Since(wallclock.Now()); offset.Abs() > time.Second {
 			warnings.Do(func() { logger.Warn("the local clock differs from those of most metadata nodes", "offset", offset) })
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // The defaults of Config.
@@ -68,6 +69,8 @@ type Config struct {
 	Disabled bool
 	// GetTime is the wall clock of expiry, which tests replace.
 	GetTime func() time.Time
+	// GetAgreedTime is wallclock.GetAgreedTime, which tests replace.
+	GetAgreedTime func() (time.Time, bool)
 }
 
 // Service is one node's background maintenance.
@@ -90,6 +93,9 @@ func Start(config Config, objects *object.Service, getLeaderTerm func(shardID ui
 	if config.GetTime == nil {
 		config.GetTime = time.Now
 	}
+	if config.GetAgreedTime == nil {
+		config.GetAgreedTime = wallclock.GetAgreedTime
+	}
 	transport := objects.Member.GetTransport()
 	s := &Service{config: config, objects: objects, logger: logger, self: transport.Self().ID}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
@@ -104,7 +110,7 @@ func Start(config Config, objects *object.Service, getLeaderTerm func(shardID ui
 	flushWriterMethod.Handle(transport, func(ctx context.Context, _ rpc.NodeID, _ *rpc.Empty) (*rpc.Empty, error) {
 		return &rpc.Empty{}, objects.Metadata.ReportProgress(ctx)
 	})
-	serveClock(transport, config.GetTime)
+	serveClock(transport, config)
 	serveCallbacks(transport)
 	objects.Blobs.SetDamageHandler(func(_ *blobpb.Blob, damaged *blobpb.Copy) { reportDamage(objects, damaged) })
 	if store != nil {

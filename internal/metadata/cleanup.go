@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/wait"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -38,7 +39,7 @@ func (s *Server) runCleanup(ctx context.Context, local *replica) {
 
 func (r *replica) removeObsoleteRows(ctx context.Context, minimumIndex uint64) error {
 	for cursor := []byte{}; cursor != nil; {
-		command := &metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli()}
+		command := &metadatapb.Command{Version: format.GetActive(), UnixMs: wallclock.Now().UnixMilli()}
 		var searchDuration time.Duration
 		err := r.group.View(ctx, minimumIndex, func(database *pebble.DB) (err error) {
 			start := time.Now()

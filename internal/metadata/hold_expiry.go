@@ -11,6 +11,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/wait"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // holdCheckInterval separates the checks for expired holds while there are holds.
@@ -58,7 +59,7 @@ func (r *replica) proposeExpiry(ctx context.Context, holds []shard.Hold) error {
 		group.Go(func() error {
 			encoded, err := newEndHold(hold.SnapshotID, hold.Attempt, true).MarshalVT()
 			if err == nil {
-				command := &metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli(), Mutations: [][]byte{encoded}}
+				command := &metadatapb.Command{Version: format.GetActive(), UnixMs: wallclock.Now().UnixMilli(), Mutations: [][]byte{encoded}}
 				_, err = r.proposeCommand(ctx, command, consensus.Majority)
 			}
 			return err

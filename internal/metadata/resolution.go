@@ -19,6 +19,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -67,7 +68,7 @@ func (r *resolver) runResolution(ctx context.Context, write *shard.Pending) {
 	decision, err := r.chooseDecision(ctx, write)
 	if err == nil {
 		resolution := &metadatapb.Resolution{Writer: write.ID.Writer, Sequence: write.ID.Sequence, Decision: decision, Probed: write.Blob.Copies}
-		command := &metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
+		command := &metadatapb.Command{Version: format.GetActive(), UnixMs: wallclock.Now().UnixMilli(), Resolutions: []*metadatapb.Resolution{resolution}}
 		_, err = r.local.proposeCommand(ctx, command, consensus.Majority)
 	}
 	r.server.logger.Debug("resolution of a staged write ended", "shard", r.shardID, "key", write.Key, "decision", decision, "error", err)

@@ -3,6 +3,7 @@ package wallclock_test
 import (
 	"context"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
@@ -77,4 +79,60 @@ func TestGatewayDatesNoWriteBeforeItsFirstReading(t *testing.T) {
 	_, info, err := east.GetObject(ctx, "bucket", "key")
 	require.NoError(t, err)
 	require.WithinDuration(t, time.Now().Add(offset), info.ModifiedAt, offset/2)
+}
+
+// The local clock and that of one replica are an hour behind. The other two have run since before the loss of west.
+func TestStartDuringASiteLossIgnoresAWrongLocalClock(t *testing.T) {
+	const offset = time.Hour
+	t.Cleanup(wallclock.ClearBounds)
+	wallclock.ClearBounds()
+	running := nodetest.New(t, nodetest.Options{ShardCount: 1, Configure: func(config *node.Config) {
+		if config.Name != "east-metadata-1" {
+			config.Maintenance.GetTime = func() time.Time { return time.Now().Add(offset) }
+			config.Maintenance.GetAgreedTime = func() (time.Time, bool) { return time.Now().Add(offset), true }
+		}
+	}})
+	for _, name := range running.ListNodeNames() {
+		if strings.HasPrefix(name, clustertest.West) {
+			running.KillNode(name)
+		}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var follower sync.WaitGroup
+	defer follower.Wait()
+	defer cancel()
+	wallclock.ExpectBounds(clustertest.Timeout)
+	follower.Go(func() {
+		maintenance.FollowClocks(ctx, running.GetGateway(clustertest.East).Member, clustertest.NewLogger("gateway"))
+	})
+	require.NoError(t, wallclock.WaitForBounds(ctx))
+	require.WithinDuration(t, time.Now().Add(offset), wallclock.Now(), offset/2)
+}
+
+func TestMaintenanceAndBackupAreDatedByTheCorrectedClock(t *testing.T) {
+	const offset = 10 * time.Minute
+	t.Cleanup(wallclock.ClearBounds)
+	wallclock.ClearBounds()
+	running := nodetest.New(t, nodetest.Options{ShardCount: 1})
+	east, err := client.New(client.Config{Endpoints: []string{running.EastURL}, AccessKey: running.AccessKey, SecretKey: running.SecretKey})
+	require.NoError(t, err)
+	defer east.Close()
+	now := time.Now()
+	wallclock.SetBounds(now, now.Add(offset), now.Add(offset))
+
+	backup, err := east.BackUpMetadata(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	require.WithinDuration(t, now.Add(offset), backup.Time, offset/2)
+
+	member := running.GetGateway(clustertest.East).Member
+	require.EventuallyWithT(t, func(c *assert.CollectT) {
+		_, err := east.SetMaintenance(t.Context(), api.MaintenanceRequest{Nodes: []string{"west-gateway-1"}, DurationSeconds: time.Hour.Seconds()})
+		assert.NoError(c, err)
+	}, clustertest.Timeout, 50*time.Millisecond)
+	ids := member.GetMap().ListNodesInMaintenance()
+	require.Len(t, ids, 1)
+	require.WithinDuration(t, now.Add(offset+time.Hour), time.UnixMilli(member.GetMap().GetNode(ids[0]).MaintenanceUntilUnixMs), offset/2)
+
+	wallclock.SetBounds(now, now.Add(2*time.Hour), now.Add(2*time.Hour))
+	require.Eventually(t, func() bool { return len(member.GetMap().ListNodesInMaintenance()) == 0 }, clustertest.Timeout, 50*time.Millisecond)
 }

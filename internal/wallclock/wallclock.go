@@ -3,6 +3,7 @@ package wallclock
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -15,7 +16,11 @@ const (
 )
 
 // bounds enclosed the right time at measuredAt, which has a monotonic reading.
-type bounds struct{ measuredAt, earliest, latest time.Time }
+type bounds struct {
+	measuredAt, earliest, latest time.Time
+	// isAgreed is set if these or earlier bounds were within maxSpread.
+	isAgreed bool
+}
 
 // current belongs to the process, which is one node.
 var current atomic.Pointer[bounds]
@@ -57,16 +62,30 @@ func endExpectation() {
 	}
 }
 
+func newBounds(measuredAt, earliest, latest time.Time) *bounds {
+	return &bounds{measuredAt, earliest.Add(-tolerance).Round(0), latest.Add(tolerance).Round(0), latest.Sub(earliest) <= maxSpread}
+}
+
 // SetBounds records that the right time was between earliest and latest at the local time measuredAt.
-// Bounds wider than maxSpread may include a wrong local clock, so they only narrow the previous ones.
-func SetBounds(measuredAt, earliest, latest time.Time) {
-	next := &bounds{measuredAt, earliest.Add(-tolerance).Round(0), latest.Add(tolerance).Round(0)}
-	if previous := current.Load(); previous != nil && latest.Sub(earliest) > maxSpread {
+// Bounds wider than maxSpread may include a wrong local clock, so they only narrow the previous ones. Unless those are agreed,
+// peerTimes replace them: the results of GetAgreedTime on other nodes at measuredAt.
+func SetBounds(measuredAt, earliest, latest time.Time, peerTimes ...time.Time) {
+	previous, next := current.Load(), newBounds(measuredAt, earliest, latest)
+	if (previous == nil || !previous.isAgreed) && len(peerTimes) > 0 {
+		previous = newBounds(measuredAt, slices.MinFunc(peerTimes, time.Time.Compare), slices.MaxFunc(peerTimes, time.Time.Compare))
+	}
+	if previous != nil && !next.isAgreed {
 		elapsed := measuredAt.Sub(previous.measuredAt)
-		next = &bounds{measuredAt, next.clamp(previous.earliest.Add(elapsed), 0), next.clamp(previous.latest.Add(elapsed), 0)}
+		next = &bounds{measuredAt, next.clamp(previous.earliest.Add(elapsed), 0), next.clamp(previous.latest.Add(elapsed), 0), previous.isAgreed}
 	}
 	current.Store(next)
 	endExpectation()
+}
+
+// GetAgreedTime returns Now, and whether that continues a time on which most clocks have agreed.
+func GetAgreedTime() (now time.Time, isAgreed bool) {
+	b := current.Load()
+	return Now(), b != nil && b.isAgreed
 }
 
 // clamp moves value into the bounds, as they are at elapsed after their measurement.

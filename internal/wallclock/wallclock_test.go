@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func TestOnlyAWrongLocalClockIsCorrected(t *testing.T) {
@@ -56,12 +54,28 @@ func TestOnlyTheFirstWaitForBoundsTimesOut(t *testing.T) {
 	})
 }
 
-// The node starts an hour behind while two replicas are silent, so its first bounds span its own reading and two right ones.
-func TestKnownBugWrongClockAtAStartDuringASiteLossCounts(t *testing.T) {
+// ClearBounds returns the package to its state at the start of the process.
+func ClearBounds() { current.Store(nil) }
+
+// Two replicas are silent at the start, and the other three clocks span an hour. Either the local clock is wrong, or both others are.
+func TestStartWithDisagreeingClocksContinuesTheAgreedTimeOfPeers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		current.Store(nil)
-		now := time.Now()
-		SetBounds(now, now, now.Add(time.Hour))
-		testenv.ExpectBugIf(t, "N1056", time.Until(Now()) < time.Minute, "the node follows its own clock, and not the other two")
+		for _, offset := range []time.Duration{time.Hour, 0} {
+			ClearBounds()
+			now := time.Now()
+			SetBounds(now, now, now.Add(time.Hour))
+			_, isAgreed := GetAgreedTime()
+			require.False(t, isAgreed)
+
+			SetBounds(now, now, now.Add(time.Hour), now.Add(offset), now.Add(offset))
+			SetBounds(now, now, now.Add(time.Hour), now.Add(time.Hour/2)) // Peers do not move an agreed time.
+			agreed, isAgreed := GetAgreedTime()
+			require.True(t, isAgreed)
+			require.InDelta(t, offset, time.Until(agreed), float64(tolerance))
+
+			ClearBounds()
+			SetBounds(now, now, now, now.Add(offset))
+			require.Zero(t, time.Until(Now()), "clocks that agree take precedence")
+		}
 	})
 }

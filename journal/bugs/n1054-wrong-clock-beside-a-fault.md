@@ -21,6 +21,6 @@ A gateway's requests wait for the first reading. After one of them has had the m
 
 **Cost.** The first requests after a gateway's start wait for one round trip to most replicas.
 
-**What stays.** A metadata node that starts with a wrong clock while two other replicas are silent cannot tell which of three clocks is right. It uses its own until a fourth answers.
+**What stayed.** [N1056](n1056-wrong-clock-at-a-start.md): a start with a wrong clock while two other replicas are silent.
 
 **Tests.** `TestDisagreeingClocksKeepTheCorrection`, `TestGatewayDatesNoWriteBeforeItsFirstReading`, `TestOnlyTheFirstWaitForBoundsTimesOut`. The tester's scripts pass on real processes.

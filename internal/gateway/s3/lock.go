@@ -143,7 +143,7 @@ func (e *exchange) buildLockOverride(key, versionID string) (*metadatapb.LockOve
 	if errors.Is(err, metadata.ErrNoSuchKey) || errors.Is(err, metadata.ErrNoSuchVersion) {
 		return override, nil
 	}
-	if endUnixMs := version.GetLock().GetRetainUntilUnixMs(); endUnixMs == 0 || endUnixMs > time.Now().UnixMilli() {
+	if endUnixMs := version.GetLock().GetRetainUntilUnixMs(); endUnixMs == 0 || endUnixMs > wallclock.Now().UnixMilli() {
 		return override, err
 	}
 	shardID := e.objects.Metadata.ComputeShard(e.bucket.Id, key)

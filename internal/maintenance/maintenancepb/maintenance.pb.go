@@ -293,8 +293,10 @@ func (x *SweepResponse) GetKeptCount() int64 {
 }
 
 type Clock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	UnixMs        int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	UnixMs int64                  `protobuf:"varint,1,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
+	// The node's corrected time, or 0 if it has not seen most clocks agree since its start. Version 4 omits it.
+	AgreedUnixMs  int64 `protobuf:"varint,2,opt,name=agreed_unix_ms,json=agreedUnixMs,proto3" json:"agreed_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +334,13 @@ func (*Clock) Descriptor() ([]byte, []int) {
 func (x *Clock) GetUnixMs() int64 {
 	if x != nil {
 		return x.UnixMs
+	}
+	return 0
+}
+
+func (x *Clock) GetAgreedUnixMs() int64 {
+	if x != nil {
+		return x.AgreedUnixMs
 	}
 	return 0
 }
@@ -815,9 +824,10 @@ const file_internal_maintenance_maintenancepb_maintenance_proto_rawDesc = "" +
 	"\rSweepResponse\x12!\n" +
 	"\forphan_count\x18\x01 \x01(\x03R\vorphanCount\x12\x1d\n" +
 	"\n" +
-	"kept_count\x18\x02 \x01(\x03R\tkeptCount\" \n" +
+	"kept_count\x18\x02 \x01(\x03R\tkeptCount\"F\n" +
 	"\x05Clock\x12\x17\n" +
-	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\"\xae\x01\n" +
+	"\aunix_ms\x18\x01 \x01(\x03R\x06unixMs\x12$\n" +
+	"\x0eagreed_unix_ms\x18\x02 \x01(\x03R\fagreedUnixMs\"\xae\x01\n" +
 	"\bKeptPage\x12'\n" +
 	"\x05blobs\x18\x01 \x03(\v2\x11.mobula.blob.BlobR\x05blobs\x12#\n" +
 	"\rdamaged_count\x18\x02 \x01(\x03R\fdamagedCount\x12(\n" +

@@ -334,6 +334,11 @@ func (m *Clock) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgreedUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgreedUnixMs))
+		i--
+		dAtA[i] = 0x10
+	}
 	if m.UnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMs))
 		i--
@@ -940,6 +945,9 @@ func (m *Clock) SizeVT() (n int) {
 	_ = l
 	if m.UnixMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMs))
+	}
+	if m.AgreedUnixMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgreedUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1768,6 +1776,25 @@ func (m *Clock) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgreedUnixMs", wireType)
+			}
+			m.AgreedUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgreedUnixMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -41,7 +42,7 @@ func (s *Service) BeginBackup(ctx context.Context, maxRetainedBytes *int64) (*ap
 	if err != nil {
 		return nil, err
 	}
-	retention := &metadatapb.Backup{Id: id, UnixMs: time.Now().UnixMilli(), LimitBytes: unknownSpaceLimit}
+	retention := &metadatapb.Backup{Id: id, UnixMs: wallclock.Now().UnixMilli(), LimitBytes: unknownSpaceLimit}
 	if retention.IsLimitDefault = maxRetainedBytes == nil && format.GetActive() >= format.Version5; maxRetainedBytes != nil {
 		retention.LimitBytes = *maxRetainedBytes
 	} else if freeBytes, isKnown := computeFreeBytes(s.member, nil); isKnown {

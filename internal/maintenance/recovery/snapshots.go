@@ -16,6 +16,7 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
 	"github.com/mobula-store/mobula/internal/rpc"
 	"github.com/mobula-store/mobula/internal/wait"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -71,7 +72,7 @@ func (s *Service) tryTakeSnapshots(ctx context.Context, id uint64, pause time.Du
 		group.Term, group.Index = state.GetTerm(), state.GetIndex()
 		return err
 	})
-	backup.Time = time.Now().UTC()
+	backup.Time = wallclock.Now().UTC()
 	confirmErr := runRound(func(ctx context.Context, group *api.BackupGroup, request *consensuspb.BackupRequest) error {
 		_, err := consensus.ConfirmBackupMethod.Call(ctx, transport, rpc.ComputeNodeID(group.Node), request)
 		return err

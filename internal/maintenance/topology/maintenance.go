@@ -10,6 +10,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -38,7 +39,7 @@ func (a *Administrator) SetMaintenance(ctx context.Context, request *api.Mainten
 		}
 		err = applyMaintenance(ctx, a.objects, &clusterpb.MaintenanceChange{
 			Nodes:       rpc.ConvertIDs[uint32](s.selected),
-			UntilUnixMs: time.Now().UnixMilli() + int64(request.DurationSeconds*1000),
+			UntilUnixMs: wallclock.Now().UnixMilli() + int64(request.DurationSeconds*1000),
 
 			BaseTopologyVersion: s.GetTopologyVersion(), CheckedNodes: rpc.ConvertIDs[uint32](s.ListNodesInMaintenance()),
 		})
@@ -73,7 +74,7 @@ func (c *Controller) expireMaintenance(ctx context.Context) error {
 	if !c.isLeader() {
 		return nil
 	}
-	clusterMap, now := c.member.GetMap(), time.Now().UnixMilli()
+	clusterMap, now := c.member.GetMap(), wallclock.Now().UnixMilli()
 	expired := slices.DeleteFunc(clusterMap.ListNodesInMaintenance(), func(id rpc.NodeID) bool {
 		return clusterMap.GetNode(id).MaintenanceUntilUnixMs > now
 	})

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // restoredRevisionGap raises a job's revision above any that the lost entries have given to a scheduler.
@@ -32,7 +32,7 @@ func PrepareBackup(shardID uint32, batch *pebble.Batch, backup *metadatapb.Backu
 	if err := m.Load(batch); err != nil {
 		return err
 	}
-	m.batch, m.index, m.unixMs, m.CancelJob = batch, backup.Index, time.Now().UnixMilli(), cancelJob
+	m.batch, m.index, m.unixMs, m.CancelJob = batch, backup.Index, wallclock.Now().UnixMilli(), cancelJob
 	var outcomes *metadatapb.Backup
 	if m.HasVersion(format.Version4) {
 		outcomes = backup
@@ -54,7 +54,7 @@ func PrepareBackup(shardID uint32, batch *pebble.Batch, backup *metadatapb.Backu
 
 // EncodeRestoreCommand returns the command that does to an old replica what PrepareBackup does to a backup.
 func EncodeRestoreCommand() ([]byte, error) {
-	return (&metadatapb.Command{Version: format.GetActive(), UnixMs: time.Now().UnixMilli(), Restored: true}).MarshalVT()
+	return (&metadatapb.Command{Version: format.GetActive(), UnixMs: wallclock.Now().UnixMilli(), Restored: true}).MarshalVT()
 }
 
 // restoreState takes a nil backup if no manifest has the outcomes of the staged writes: on an old replica, or before
