@@ -24,7 +24,11 @@ var (
 	readKnownMapMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapDelta]("cluster.ReadKnownMap", rpc.Bulk)
 	// readCachedVersionMethod returns the version of the map that a node has read since its start, or 0.
 	readCachedVersionMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapCursor]("cluster.ReadCachedVersion", rpc.Control)
+	// readEarlierEpochMethod returns Member.earlierEpochVersion, once the node's map has reached the cursor.
+	readEarlierEpochMethod = rpc.NewMethod[clusterpb.MapCursor, clusterpb.MapCursor]("cluster.ReadEarlierEpoch", rpc.Control)
 )
+
+var errLaterChange = errors.New("a gateway may have confirmed a later change")
 
 // latestMap keeps the delta with the highest version. It is safe for concurrent use.
 type latestMap struct {
@@ -108,6 +112,23 @@ func (m *Member) serveCachedVersion() {
 		}
 		return &clusterpb.MapCursor{Version: m.GetMap().version}, nil
 	})
+	readEarlierEpochMethod.Handle(m.transport, func(ctx context.Context, _ rpc.NodeID, cursor *clusterpb.MapCursor) (*clusterpb.MapCursor, error) {
+		if !m.WaitUntil(ctx, func() bool { return m.GetMap().version >= cursor.Version }) {
+			return nil, rpc.Errorf(rpc.NotReady, "node %q has not received map version %d", m.self.Name, cursor.Version)
+		}
+		return &clusterpb.MapCursor{Version: m.earlierEpochVersion.Load()}, nil
+	})
+}
+
+// recordEarlierEpoch runs under updateMutex, before delta advances the map from previous to next. The reply to a change
+// of the earlier epoch may arrive after the map of the new one.
+func (m *Member) recordEarlierEpoch(previous, next *Map, delta *clusterpb.MapDelta) {
+	epochStart, recorded := next.settings.GetRecoveryVersion(), m.earlierEpochVersion.Load()
+	if previous.version < epochStart && m.GetMapAge() != math.MaxInt64 {
+		m.earlierEpochVersion.Store(previous.version)
+	} else if 0 < recorded && recorded < delta.GetVersion() && delta.GetVersion() < epochStart {
+		m.earlierEpochVersion.Store(delta.GetVersion())
+	}
 }
 
 // IsKnownMapComplete reports whether known has every revocation that the stopped control group has confirmed. The
@@ -117,20 +138,28 @@ func (m *Member) IsKnownMapComplete(ctx context.Context, known *Map) bool {
 	if format.GetActive() < format.Version5 || m.GetMap().version < max(known.version, 1) {
 		return false
 	}
+	return m.checkGatewayVersions(ctx, readCachedVersionMethod, known.version) == nil
+}
+
+// checkGatewayVersions fails with errLaterChange if method returns 0 or a version above limit on any gateway.
+func (m *Member) checkGatewayVersions(ctx context.Context, method *rpc.Method[clusterpb.MapCursor, clusterpb.MapCursor], limit uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
+	current := m.GetMap()
 	calls, ctx := errgroup.WithContext(ctx)
-	for _, gateway := range m.GetMap().ListNodes(clusterpb.Role_ROLE_GATEWAY) {
+	for _, gateway := range current.ListNodes(clusterpb.Role_ROLE_GATEWAY) {
 		if gateway.State == clusterpb.NodeState_NODE_STATE_REMOVED {
 			continue
 		}
 		calls.Go(func() error {
-			cached, err := readCachedVersionMethod.Call(ctx, m.transport, rpc.NodeID(gateway.Id), &clusterpb.MapCursor{})
-			if err == nil && (cached.Version == 0 || cached.Version > known.version) {
-				return errors.New("the gateway may have confirmed a later change")
+			seen, err := method.Call(ctx, m.transport, rpc.NodeID(gateway.Id), &clusterpb.MapCursor{Version: current.settings.GetRecoveryVersion()})
+			if err != nil {
+				return rpc.Errorf(rpc.NotReady, "gateway %q does not answer: %v", gateway.Name, err)
+			} else if seen.Version == 0 || seen.Version > limit {
+				return errLaterChange
 			}
-			return err
+			return nil
 		})
 	}
-	return calls.Wait() == nil
+	return calls.Wait()
 }

@@ -68,6 +68,9 @@ type Member struct {
 	updatedRow atomic.Pointer[clusterpb.Node]
 
 	view atomic.Pointer[view]
+	// earlierEpochVersion is the highest map version of an earlier recovery epoch that this process has seen.
+	// It is 0 unless the process has made a linearizable read in such an epoch.
+	earlierEpochVersion atomic.Uint64
 	// updateMutex serializes the replacements of view.
 	updateMutex sync.Mutex
 	changed     signal
@@ -246,6 +249,7 @@ func (m *Member) applyDeltas(mapDelta *clusterpb.MapDelta, livenessDelta *cluste
 			return previous.clusterMap
 		}
 	}
+	m.recordEarlierEpoch(previous.clusterMap, clusterMap, mapDelta)
 	if len(livenessDelta.GetEntries()) > 0 {
 		nodes = make(map[rpc.NodeID]liveness, len(previous.nodes))
 		maps.Copy(nodes, previous.nodes)

@@ -7,6 +7,7 @@ package cluster
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -56,7 +57,7 @@ func listSuspensions(saved, complete *Map, operator *clusterpb.CreateUser) (rows
 		if key.Id != operator.GetAccessKey().GetId() {
 			key = proto.CloneOf(key)
 			last := complete.accessKeys[key.Id]
-			key.IsSuspended, key.IsVerified = true, last != nil && !needsNaming(last)
+			key.IsSuspended, key.IsVerified = true, last != nil && !last.IsSuspended
 			rows = append(rows, newAccessKeyRow(key))
 		}
 	}
@@ -83,6 +84,7 @@ func (s *stateMachine) amendAccess(batch *pebble.Batch, amendment *clusterpb.Bac
 	if amendment.IsKnownComplete && known.isSuccessorOf(s.working) {
 		complete = known
 	}
+	settings.VerifiedVersion = complete.version
 	addRevokedIssuedKeys(settings, known.settings.GetRevokedIssuedKeys()...)
 	settings.IsSalvagePending = settings.IsSalvagePending || amendment.NeedsSalvage
 	settings.IsInitialKeyRevoked = settings.IsInitialKeyRevoked || known.settings.GetIsInitialKeyRevoked()
@@ -215,16 +217,28 @@ func (m *Map) selectSuspendedKeys(selection *clusterpb.KeySelection) []*clusterp
 	})
 }
 
-// needsNaming reports whether a recovery may have undone the revocation of key.
-func needsNaming(key *clusterpb.AccessKey) bool { return key.IsSuspended && !key.IsVerified }
+// checkKeysVerified fails with errLaterChange if the recovery may have undone the revocation of one of keys. A rollback
+// verifies them before it installs the backup, and if that is interrupted, the earlier epoch confirms changes again.
+func (m *Member) checkKeysVerified(ctx context.Context, keys []*clusterpb.AccessKey) error {
+	if len(keys) == 0 {
+		return nil
+	} else if slices.ContainsFunc(keys, func(key *clusterpb.AccessKey) bool { return !key.IsVerified }) {
+		return errLaterChange
+	}
+	return m.checkGatewayVersions(ctx, readEarlierEpochMethod, m.GetMap().settings.GetVerifiedVersion())
+}
 
 // ResumeKeys ends the suspension of the selected keys. It fails with Conflict if the cached map has one among them
 // that may have been revoked, unless selection names it.
 func (m *Member) ResumeKeys(ctx context.Context, selection *clusterpb.KeySelection) error {
-	if selection.KeyId == "" && slices.ContainsFunc(m.GetMap().selectSuspendedKeys(selection), needsNaming) {
-		return rpc.Errorf(rpc.Conflict, "the recovery may have undone revocations, so each key must be named: "+
-			"repeat those of keys, grants and memberships, see 'mobula admin key ls --suspended', "+
-			"and run 'mobula admin key resume ACCESS_KEY...' for the valid ones")
+	const advice = "each key must be named: repeat the revocations of keys, grants and memberships, " +
+		"see 'mobula admin key ls --suspended', and run 'mobula admin key resume ACCESS_KEY...' for the valid ones"
+	if selection.KeyId == "" {
+		if err := m.checkKeysVerified(ctx, m.GetMap().selectSuspendedKeys(selection)); errors.Is(err, errLaterChange) {
+			return rpc.Errorf(rpc.Conflict, "the recovery may have undone revocations, so %s", advice)
+		} else if err != nil {
+			return fmt.Errorf("%w; until it does, %s", err, advice)
+		}
 	}
 	return m.execute(ctx, &clusterpb.Command{Operation: &clusterpb.Command_ResumeKeys{ResumeKeys: selection}})
 }

@@ -75,10 +75,12 @@ func (f *topologyFixture) waitForKnownMaps() {
 }
 
 // restoreAfterKeyRotation returns the errors of a request with a key that was revoked after the backup, and with its successor,
-// once all keys are resumed. Until then the revoked key must fail in any case.
+// once all keys are resumed. Until then every key must fail. Unless isVerified, --all must be refused, and the keys are named.
 func (f *topologyFixture) restoreAfterKeyRotation(isVerified bool, loseMetadata func()) (revokedErr, successorErr error) {
 	t, ctx, directory := f.t, f.t.Context(), f.t.TempDir()
 	revoked, err := f.East.CreateUser(ctx, api.User{Name: "alice"})
+	require.NoError(t, err)
+	unchanged, err := f.East.CreateUser(ctx, api.User{Name: "bob"})
 	require.NoError(t, err)
 	f.runAdmin("backup", directory)
 	successor, err := f.East.AddAccessKey(ctx, "alice")
@@ -92,16 +94,18 @@ func (f *topologyFixture) restoreAfterKeyRotation(isVerified bool, loseMetadata 
 		return f.NewClient(client.Config{Endpoints: f.Status.Endpoints[east], AccessKey: accessKey, SecretKey: secretKey}).CreateBucket(ctx, name)
 	}
 	require.Error(t, createBucket(revoked.AccessKey, revoked.SecretKey, "revoked"))
-	arguments := []string{"key", "resume", "--all"}
-	if !isVerified {
+	require.ErrorContains(t, createBucket(unchanged.AccessKey, unchanged.SecretKey, "unchanged"), "suspended")
+	if isVerified {
+		f.runAdmin("key", "resume", "--all")
+	} else {
+		f.requireRefusal("each key must be named", "key", "resume", "--all")
 		suspended, err := f.East.ListSuspendedKeys(ctx)
 		require.NoError(t, err)
-		if len(suspended) > 0 {
-			f.requireRefusal("each key must be named", arguments...)
-			arguments[2] = suspended[0].AccessKey
+		for _, key := range suspended {
+			f.runAdmin("key", "resume", key.AccessKey)
 		}
 	}
-	f.runAdmin(arguments...)
+	require.NoError(t, createBucket(unchanged.AccessKey, unchanged.SecretKey, "unchanged"))
 	return createBucket(revoked.AccessKey, revoked.SecretKey, "revoked"), createBucket(successor.AccessKey, successor.SecretKey, "successor")
 }
 

@@ -123,8 +123,10 @@ type Settings struct {
 	IsInitialKeyRevocable bool `protobuf:"varint,440,opt,name=is_initial_key_revocable,json=isInitialKeyRevocable,proto3" json:"is_initial_key_revocable,omitempty"`
 	// Since format version 5: the IDs of the revoked keys that control.key has issued, in order of expiry.
 	RevokedIssuedKeys []string `protobuf:"bytes,379,rep,name=revoked_issued_keys,json=revokedIssuedKeys,proto3" json:"revoked_issued_keys,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Since format version 5: the map version of the earlier epoch up to which the last recovery has repeated the revocations, or 0.
+	VerifiedVersion uint64 `protobuf:"varint,1155,opt,name=verified_version,json=verifiedVersion,proto3" json:"verified_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -295,6 +297,13 @@ func (x *Settings) GetRevokedIssuedKeys() []string {
 		return x.RevokedIssuedKeys
 	}
 	return nil
+}
+
+func (x *Settings) GetVerifiedVersion() uint64 {
+	if x != nil {
+		return x.VerifiedVersion
+	}
+	return 0
 }
 
 type Group struct {
@@ -2470,7 +2479,7 @@ var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\n" +
-	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xa3\a\n" +
+	"(internal/cluster/clusterpb/control.proto\x12\x0emobula.cluster\x1a'internal/cluster/clusterpb/access.proto\x1a$internal/cluster/clusterpb/map.proto\x1a)internal/cluster/clusterpb/settings.proto\"\xcf\a\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1f\n" +
@@ -2495,7 +2504,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\x12is_salvage_started\x18\x94\a \x01(\bR\x10isSalvageStarted\x12+\n" +
 	"\x11site_join_version\x18\xc8\x06 \x01(\x04R\x0fsiteJoinVersion\x128\n" +
 	"\x18is_initial_key_revocable\x18\xb8\x03 \x01(\bR\x15isInitialKeyRevocable\x12/\n" +
-	"\x13revoked_issued_keys\x18\xfb\x02 \x03(\tR\x11revokedIssuedKeys\"Z\n" +
+	"\x13revoked_issued_keys\x18\xfb\x02 \x03(\tR\x11revokedIssuedKeys\x12*\n" +
+	"\x10verified_version\x18\x83\t \x01(\x04R\x0fverifiedVersion\"Z\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12%\n" +
 	"\x0einitial_voters\x18\x02 \x03(\aR\rinitialVoters\x12\x1a\n" +

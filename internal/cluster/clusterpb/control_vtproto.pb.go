@@ -49,6 +49,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.VerifiedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerifiedVersion))
+		i--
+		dAtA[i] = 0x48
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.IsSalvageStarted {
 		i--
 		if m.IsSalvageStarted {
@@ -2586,6 +2593,9 @@ func (m *Settings) SizeVT() (n int) {
 	if m.IsSalvageStarted {
 		n += 3
 	}
+	if m.VerifiedVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.VerifiedVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4116,6 +4126,25 @@ func (m *Settings) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsSalvageStarted = bool(v != 0)
+		case 1155:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VerifiedVersion", wireType)
+			}
+			m.VerifiedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VerifiedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
