@@ -54,6 +54,17 @@ type clockReading struct {
 	agreedTimes []time.Time
 }
 
+// chooseRecord returns the time for a shard's clock record. While replicas are silent, notBehind may be that of a
+// wrong minority. So it is the latest of agreedTimes, moved between notAhead and upperLimit, if there is one.
+func (r clockReading) chooseRecord() time.Time {
+	if len(r.agreedTimes) == 0 {
+		return r.notBehind
+	}
+	times := []time.Time{r.notAhead, slices.MaxFunc(r.agreedTimes, time.Time.Compare), r.upperLimit}
+	slices.SortFunc(times, time.Time.Compare)
+	return times[1]
+}
+
 // computeClockBounds requires the readings of a majority of replicaCount. Those that are missing may be the correct ones.
 func computeClockBounds(readings []time.Time, replicaCount int) clockBounds {
 	slices.SortFunc(readings, time.Time.Compare)
@@ -101,7 +112,8 @@ func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (cl
 	for index := range agreedTimes {
 		agreedTimes[index] = agreedTimes[index].Add(elapsed)
 	}
-	return clockReading{clockBounds{lower.notAhead.Add(elapsed), upper.notBehind.Add(elapsed), upper.upperLimit.Add(elapsed)}, agreedTimes}, nil
+	bounds := clockBounds{lower.notAhead.Add(elapsed), upper.notBehind.Add(elapsed), upper.upperLimit.Add(elapsed)}
+	return clockReading{bounds, agreedTimes}, nil
 }
 
 // FollowClocks keeps package wallclock within the clocks of the first shard's replicas, until ctx ends.
@@ -129,7 +141,7 @@ func (w *shardWorker) expireByClock(ctx context.Context) error {
 		return err
 	}
 	if w.needsClock() {
-		err = w.objects.Metadata.SetClock(ctx, w.shardID, clocks.notBehind)
+		err = w.objects.Metadata.SetClock(ctx, w.shardID, clocks.chooseRecord())
 	}
 	return errors.Join(err, abortAbandonedUploads(ctx, w.objects, w.shardID, clocks.notAhead.Add(-w.config.UploadLifetime)))
 }

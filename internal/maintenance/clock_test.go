@@ -29,3 +29,14 @@ func TestMinorityOfWrongClocksCannotAdvanceExpiryWhileOthersAreSilent(t *testing
 		require.False(t, bounds.upperLimit.Before(correct))
 	}
 }
+
+func TestClockRecordContinuesTheAgreedTimeWithinTheReadings(t *testing.T) {
+	correct := time.Unix(1_800_000_000, 0)
+	for _, offset := range []time.Duration{-400 * day, 400 * day} {
+		wrong := correct.Add(offset)
+		for _, readings := range [][]time.Time{{wrong, wrong, correct}, {wrong, wrong, correct, correct}} {
+			require.Equal(t, correct, clockReading{computeClockBounds(readings, 5), []time.Time{correct.Add(-time.Hour), correct}}.chooseRecord())
+		}
+		require.Equal(t, correct, clockReading{computeClockBounds([]time.Time{correct, correct, correct}, 5), []time.Time{wrong}}.chooseRecord())
+	}
+}

@@ -36,7 +36,7 @@ func (w *shardWorker) startLifecycle() {
 		if err == nil {
 			clockContext, cancel := context.WithTimeout(ctx, object.RequestTimeout)
 			defer cancel()
-			err = w.objects.Metadata.SetClock(clockContext, w.shardID, clocks.notBehind) // It records a gap that has just ended.
+			err = w.objects.Metadata.SetClock(clockContext, w.shardID, clocks.chooseRecord()) // It records a gap that has just ended.
 		}
 		if err == nil {
 			err = ApplyLifecycle(ctx, w.objects, w.shardID, clocks.notAhead.Add(-shard.MinClockGap))

@@ -1,6 +1,7 @@
 package maintenance_test
 
 import (
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/metadata"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
+	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 )
 
@@ -44,4 +46,22 @@ func TestWriterWhoseClockIsBehindCannotAdvanceAnExpiry(t *testing.T) {
 	f.waitUntil(func(c *assert.CollectT) {
 		assert.Zero(c, countNoncurrent(c), "the leader's own pass deletes the version")
 	})
+}
+
+func TestTwoFastClocksAndASilentWitnessDoNotPostdateAShard(t *testing.T) {
+	const offset = 400 * 24 * time.Hour
+	config := maintenance.Config{GetAgreedTime: func() (time.Time, bool) { return time.Now(), true }}
+	f := newFixture(t, nodetest.Options{ShardCount: 1, Configure: func(config *node.Config) {
+		if strings.HasPrefix(config.Name, "east-metadata") {
+			config.Maintenance.GetTime = func() time.Time { return time.Now().Add(offset) }
+		}
+	}}, config)
+	f.KillNode("witness-metadata-1")
+	require.NoError(t, f.objects.SetVersioning(f.ctx, f.bucket, clusterpb.Versioning_VERSIONING_ENABLED))
+	var gaps []*metadatapb.ClockGap
+	f.waitUntil(func(c *assert.CollectT) {
+		gaps, _ = f.objects.Metadata.ListClockGaps(f.ctx, 0) // The first record ends a gap.
+		assert.NotEmpty(c, gaps)
+	})
+	require.WithinDuration(t, time.Now(), time.UnixMilli(gaps[len(gaps)-1].EndUnixMs), time.Hour)
 }

@@ -70,7 +70,7 @@ func (s *Service) DuplicateBlob(ctx context.Context, bucket *clusterpb.Bucket, s
 	return err
 }
 
-// ChooseFirstNodes returns the nodes of an idle writer's next blob, while stalled has owed an answer for an hour.
+// ChooseFirstNodes returns the nodes to which an idle writer sends its next blob, while stalled has owed an answer for an hour.
 func (s *Service) ChooseFirstNodes(bucket *clusterpb.Bucket, stalled ...rpc.NodeID) []rpc.NodeID {
 	for _, node := range stalled {
 		s.batcher.recordSend(node, time.Now().Add(-time.Hour))
@@ -78,5 +78,13 @@ func (s *Service) ChooseFirstNodes(bucket *clusterpb.Bucket, stalled ...rpc.Node
 	}
 	copies := s.openCopySet(bucket, "key", Destination{})
 	defer copies.close()
-	return (&smallStore{copySet: &copies}).chooseFirstNodes(nil)
+	s.batcher.mutex.Lock()
+	clear(s.batcher.arrivalTimes[:])
+	s.batcher.mutex.Unlock()
+	store := &smallStore{copySet: &copies, outcomes: make(chan copyOutcome, maxCopiesInFlight)}
+	store.startFirstCopies(nil, false)
+	for range store.attempted {
+		<-store.outcomes
+	}
+	return store.attempted
 }
