@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 
 	"github.com/mobula-store/mobula/client"
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
@@ -31,8 +32,12 @@ func (c *copier) uploadPipe(source io.Reader, to objectName) error {
 	defer wholeChecker.Close()
 	trimmedChecker, checkTrimmed := startDamageCheck(c.ctx)
 	defer trimmedChecker.Close()
-	checker := io.MultiWriter(wholeChecker, &newlineTrimmer{writer: trimmedChecker})
+	trimmer := &newlineTrimmer{writer: trimmedChecker}
+	checker := io.MultiWriter(wholeChecker, trimmer)
 	options.BeforeCommit = func() error {
+		if !trimmer.hasData && inputcheck.HasCompressedSuffix(to.key) {
+			return newFailedProducerError("is empty, which no " + path.Ext(to.key) + " file is")
+		}
 		damage, err := checkWhole()
 		trimmedDamage, trimmedErr := checkTrimmed()
 		// In place of a stream's missing bytes, the newline may look like corruption.
@@ -40,8 +45,7 @@ func (c *copier) uploadPipe(source io.Reader, to objectName) error {
 			damage, trimmedDamage = trimmedDamage, damage
 		}
 		if damage != nil && damage.IsTruncation && trimmedDamage != nil {
-			return fmt.Errorf("the input %s, so its producer has failed, and nothing was stored; "+
-				"to store such bytes on purpose, pipe them to 'mobula put URL -- cat'", damage)
+			return newFailedProducerError(damage.String())
 		}
 		return cmp.Or(err, trimmedErr)
 	}
@@ -50,6 +54,11 @@ func (c *copier) uploadPipe(source io.Reader, to objectName) error {
 		return errStreamReplacesObject
 	}
 	return err
+}
+
+func newFailedProducerError(symptom string) error {
+	return fmt.Errorf("the input %s, so its producer has failed, and nothing was stored; "+
+		"to store such bytes on purpose, pipe them to 'mobula put URL -- cat'", symptom)
 }
 
 // startDamageCheck decodes the bytes that are written to checker. checkEnd closes it, and returns the result of inputcheck.Check.
@@ -72,14 +81,15 @@ func startDamageCheck(ctx context.Context) (checker io.WriteCloser, checkEnd fun
 
 // newlineTrimmer passes on all bytes but one final newline.
 type newlineTrimmer struct {
-	writer            io.Writer
-	hasPendingNewline bool
+	writer                     io.Writer
+	hasData, hasPendingNewline bool
 }
 
 func (t *newlineTrimmer) Write(data []byte) (int, error) {
 	if len(data) == 0 {
 		return 0, nil
 	}
+	t.hasData = true
 	var pendingErr error
 	if t.hasPendingNewline {
 		_, pendingErr = io.WriteString(t.writer, "\n")

@@ -71,6 +71,21 @@ func TestPipeThatEndsInsideACompressedStreamStoresNothing(t *testing.T) {
 	}
 }
 
+func TestEmptyPipeIsNoCompressedFile(t *testing.T) {
+	startCluster(t, nodetest.Options{})
+	putKeys(t, "runs", "a.gz", "a.bam", "a.txt")
+	for _, key := range []string{"a.gz", "a.bam"} {
+		require.Contains(t, requireFailure(t, exitFailure, "cp", "--overwrite", "-", "s3://runs/"+key), "nothing was stored")
+		require.Equal(t, key+"\n", requireSuccess(t, "cat", "s3://runs/"+key))
+	}
+	require.Contains(t, requireFailure(t, exitFailure, "cp", "-", "s3://runs/new.zst"), "is empty")
+	requireFailure(t, exitFailure, "stat", "s3://runs/new.zst")
+
+	requireSuccess(t, "cp", "--overwrite", "-", "s3://runs/a.txt")
+	requireSuccess(t, "put", "s3://runs/a.gz", "--", "cat")
+	require.Empty(t, requireSuccess(t, "cat", "s3://runs/a.txt", "s3://runs/a.gz"))
+}
+
 func TestKnownBugDeadProducerOfTextReplacesAnObject(t *testing.T) {
 	startCluster(t, nodetest.Options{})
 	putKeys(t, "runs", "a")

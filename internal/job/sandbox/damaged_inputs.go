@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path"
 	"slices"
 	"sync"
 	"time"
@@ -34,15 +33,12 @@ const (
 // ErrUnknownStdinReaders means that the task must run again with Task.ObservesStdin.
 var ErrUnknownStdinReaders = errors.New("the task has read damage from stdin, and tests a process that may be its reader")
 
-// compressedSuffixes promise a format in which no file is empty.
-var compressedSuffixes = []string{".gz", ".bgz", ".tgz", ".bam", ".bcf", ".cram", ".bz2", ".xz", ".zst"}
-
 // checkedFiles has the compressed files whose reads are observed, by their paths in the sandbox. An empty file has nil.
 type checkedFiles map[string]*inputcheck.File
 
 // isEmptyCompressedFile reports whether a file's name promises a format of which it has nothing.
 func isEmptyCompressedFile(file File) bool {
-	if len(file.Data) > 0 || file.IsStdout || !slices.Contains(compressedSuffixes, path.Ext(file.Name)) {
+	if len(file.Data) > 0 || file.IsStdout || !inputcheck.HasCompressedSuffix(file.Name) {
 		return false
 	}
 	if file.Path == "" {

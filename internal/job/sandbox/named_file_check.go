@@ -2,8 +2,6 @@ package sandbox
 
 import (
 	"context"
-	"path"
-	"slices"
 
 	"github.com/mobula-store/mobula/internal/job/inputcheck"
 )
@@ -14,7 +12,7 @@ var emptyFileDamage = &inputcheck.Damage{Format: "empty", Reason: "the file has 
 // CheckNamedFile returns the damage of one of Report.Files, or nil. It checks only a file whose name promises a
 // compressed format, since a task may write any bytes, such as the first piece of an archive.
 func CheckNamedFile(ctx context.Context, file File) (*inputcheck.Damage, error) {
-	if !slices.Contains(compressedSuffixes, path.Ext(file.Name)) {
+	if !inputcheck.HasCompressedSuffix(file.Name) {
 		return nil, nil
 	} else if isEmptyCompressedFile(file) {
 		return emptyFileDamage, nil
