@@ -34,5 +34,5 @@ Other files cost a look at their suffix. None of this was timed.
 
 ## Two leads, explained by reading
 
-- **`job rm` can change the verdict.** A job's results show every input of a group, and a file's provenance only the first. So an unselected group's file that has lost only a later input is named while its job exists, and stands after its removal. That is the price of "all inputs of a group" above.
+- **`job rm` can change the verdict.** A job's results show every input of a group, and a file's provenance only the first. So an unselected group's file that has lost only a later input is named while its job exists, and stands after its removal. That is the price of "all inputs of a group" above. Running the case found a second cause, which is [fixed](bugs/n1241-removal-hid-an-edited-reducers-group.md).
 - **Indexes under `--split`.** A split job takes no sidecars. An index that its pieces publish is [compared with its data](bugs/n349-index-of-another-version.md) like any other when a later task gets both.

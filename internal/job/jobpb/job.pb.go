@@ -622,7 +622,9 @@ type Plan struct {
 	// snapshot, and its images and buckets. A job has one since format version 5.
 	ImagePlan *Plan `protobuf:"bytes,640,opt,name=image_plan,json=imagePlan,proto3" json:"image_plan,omitempty"`
 	// Stands for the stages in the tombstone of a job with a publish_bucket.
-	StageDigests  [][]byte `protobuf:"bytes,700,rep,name=stage_digests,json=stageDigests,proto3" json:"stage_digests,omitempty"`
+	StageDigests [][]byte `protobuf:"bytes,700,rep,name=stage_digests,json=stageDigests,proto3" json:"stage_digests,omitempty"`
+	// Likewise, for the stages that have groups. Since format version 5.
+	GroupedStages []*GroupedStage `protobuf:"bytes,701,rep,name=grouped_stages,json=groupedStages,proto3" json:"grouped_stages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +988,82 @@ func (x *Plan) GetStageDigests() [][]byte {
 	return nil
 }
 
+func (x *Plan) GetGroupedStages() []*GroupedStage {
+	if x != nil {
+		return x.GroupedStages
+	}
+	return nil
+}
+
+// GroupedStage says how a stage has formed its groups, and which phase their files name.
+type GroupedStage struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Stage           uint32                 `protobuf:"varint,1,opt,name=stage,proto3" json:"stage,omitempty"`
+	LastPhase       uint32                 `protobuf:"varint,2,opt,name=last_phase,json=lastPhase,proto3" json:"last_phase,omitempty"`
+	GroupVariable   string                 `protobuf:"bytes,3,opt,name=group_variable,json=groupVariable,proto3" json:"group_variable,omitempty"`
+	GroupKeyPattern string                 `protobuf:"bytes,4,opt,name=group_key_pattern,json=groupKeyPattern,proto3" json:"group_key_pattern,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *GroupedStage) Reset() {
+	*x = GroupedStage{}
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupedStage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupedStage) ProtoMessage() {}
+
+func (x *GroupedStage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupedStage.ProtoReflect.Descriptor instead.
+func (*GroupedStage) Descriptor() ([]byte, []int) {
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *GroupedStage) GetStage() uint32 {
+	if x != nil {
+		return x.Stage
+	}
+	return 0
+}
+
+func (x *GroupedStage) GetLastPhase() uint32 {
+	if x != nil {
+		return x.LastPhase
+	}
+	return 0
+}
+
+func (x *GroupedStage) GetGroupVariable() string {
+	if x != nil {
+		return x.GroupVariable
+	}
+	return ""
+}
+
+func (x *GroupedStage) GetGroupKeyPattern() string {
+	if x != nil {
+		return x.GroupKeyPattern
+	}
+	return ""
+}
+
 // PhaseSettings replace the job's in one phase.
 type PhaseSettings struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -998,7 +1076,7 @@ type PhaseSettings struct {
 
 func (x *PhaseSettings) Reset() {
 	*x = PhaseSettings{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1088,7 @@ func (x *PhaseSettings) String() string {
 func (*PhaseSettings) ProtoMessage() {}
 
 func (x *PhaseSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[6]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1101,7 @@ func (x *PhaseSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PhaseSettings.ProtoReflect.Descriptor instead.
 func (*PhaseSettings) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{6}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PhaseSettings) GetLimits() *Limits {
@@ -1052,7 +1130,7 @@ type TableLocation struct {
 
 func (x *TableLocation) Reset() {
 	*x = TableLocation{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1142,7 @@ func (x *TableLocation) String() string {
 func (*TableLocation) ProtoMessage() {}
 
 func (x *TableLocation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[7]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1155,7 @@ func (x *TableLocation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TableLocation.ProtoReflect.Descriptor instead.
 func (*TableLocation) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{7}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TableLocation) GetBucketId() uint64 {
@@ -1113,7 +1191,7 @@ type PathRoot struct {
 
 func (x *PathRoot) Reset() {
 	*x = PathRoot{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1203,7 @@ func (x *PathRoot) String() string {
 func (*PathRoot) ProtoMessage() {}
 
 func (x *PathRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[8]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1216,7 @@ func (x *PathRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathRoot.ProtoReflect.Descriptor instead.
 func (*PathRoot) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{8}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PathRoot) GetFirstPosition() uint32 {
@@ -1177,7 +1255,7 @@ type AssetSummary struct {
 
 func (x *AssetSummary) Reset() {
 	*x = AssetSummary{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1267,7 @@ func (x *AssetSummary) String() string {
 func (*AssetSummary) ProtoMessage() {}
 
 func (x *AssetSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[9]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1280,7 @@ func (x *AssetSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetSummary.ProtoReflect.Descriptor instead.
 func (*AssetSummary) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{9}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AssetSummary) GetUrl() string {
@@ -1263,7 +1341,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1275,7 +1353,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[10]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1288,7 +1366,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{10}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Progress) GetInputCount() int64 {
@@ -1417,7 +1495,7 @@ type StderrSummary struct {
 
 func (x *StderrSummary) Reset() {
 	*x = StderrSummary{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1507,7 @@ func (x *StderrSummary) String() string {
 func (*StderrSummary) ProtoMessage() {}
 
 func (x *StderrSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[11]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1520,7 @@ func (x *StderrSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StderrSummary.ProtoReflect.Descriptor instead.
 func (*StderrSummary) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{11}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StderrSummary) GetTaskCount() int64 {
@@ -1476,7 +1554,7 @@ type StderrLine struct {
 
 func (x *StderrLine) Reset() {
 	*x = StderrLine{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1488,7 +1566,7 @@ func (x *StderrLine) String() string {
 func (*StderrLine) ProtoMessage() {}
 
 func (x *StderrLine) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[12]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1501,7 +1579,7 @@ func (x *StderrLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StderrLine.ProtoReflect.Descriptor instead.
 func (*StderrLine) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{12}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StderrLine) GetText() string {
@@ -1575,7 +1653,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1665,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[13]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1678,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{13}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -1825,7 +1903,7 @@ type HostProgram struct {
 
 func (x *HostProgram) Reset() {
 	*x = HostProgram{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1915,7 @@ func (x *HostProgram) String() string {
 func (*HostProgram) ProtoMessage() {}
 
 func (x *HostProgram) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[14]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1928,7 @@ func (x *HostProgram) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostProgram.ProtoReflect.Descriptor instead.
 func (*HostProgram) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{14}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *HostProgram) GetName() string {
@@ -1892,7 +1970,7 @@ type InitResult struct {
 
 func (x *InitResult) Reset() {
 	*x = InitResult{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1982,7 @@ func (x *InitResult) String() string {
 func (*InitResult) ProtoMessage() {}
 
 func (x *InitResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[15]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1995,7 @@ func (x *InitResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitResult.ProtoReflect.Descriptor instead.
 func (*InitResult) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{15}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InitResult) GetFailure() *Failure {
@@ -1965,7 +2043,7 @@ type HostChange struct {
 
 func (x *HostChange) Reset() {
 	*x = HostChange{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2055,7 @@ func (x *HostChange) String() string {
 func (*HostChange) ProtoMessage() {}
 
 func (x *HostChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[16]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2068,7 @@ func (x *HostChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HostChange.ProtoReflect.Descriptor instead.
 func (*HostChange) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{16}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HostChange) GetUnixMs() int64 {
@@ -2021,7 +2099,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2033,7 +2111,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[17]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2046,7 +2124,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{17}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Failure) GetCode() string {
@@ -2123,7 +2201,7 @@ type FailureLog struct {
 
 func (x *FailureLog) Reset() {
 	*x = FailureLog{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2135,7 +2213,7 @@ func (x *FailureLog) String() string {
 func (*FailureLog) ProtoMessage() {}
 
 func (x *FailureLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[18]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2148,7 +2226,7 @@ func (x *FailureLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FailureLog.ProtoReflect.Descriptor instead.
 func (*FailureLog) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{18}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FailureLog) GetStderr() *StreamExcerpt {
@@ -2177,7 +2255,7 @@ type StreamExcerpt struct {
 
 func (x *StreamExcerpt) Reset() {
 	*x = StreamExcerpt{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2189,7 +2267,7 @@ func (x *StreamExcerpt) String() string {
 func (*StreamExcerpt) ProtoMessage() {}
 
 func (x *StreamExcerpt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[19]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2202,7 +2280,7 @@ func (x *StreamExcerpt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamExcerpt.ProtoReflect.Descriptor instead.
 func (*StreamExcerpt) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{19}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *StreamExcerpt) GetHead() []byte {
@@ -2270,7 +2348,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2360,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[20]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2373,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{20}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Result) GetFormatVersion() uint32 {
@@ -2459,7 +2537,7 @@ type OutputFile struct {
 
 func (x *OutputFile) Reset() {
 	*x = OutputFile{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2549,7 @@ func (x *OutputFile) String() string {
 func (*OutputFile) ProtoMessage() {}
 
 func (x *OutputFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[21]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2562,7 @@ func (x *OutputFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutputFile.ProtoReflect.Descriptor instead.
 func (*OutputFile) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{21}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OutputFile) GetName() string {
@@ -2532,7 +2610,7 @@ type ReusedOutput struct {
 
 func (x *ReusedOutput) Reset() {
 	*x = ReusedOutput{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2544,7 +2622,7 @@ func (x *ReusedOutput) String() string {
 func (*ReusedOutput) ProtoMessage() {}
 
 func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[22]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2557,7 +2635,7 @@ func (x *ReusedOutput) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReusedOutput.ProtoReflect.Descriptor instead.
 func (*ReusedOutput) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{22}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReusedOutput) GetBlob() *blobpb.Blob {
@@ -2633,7 +2711,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2645,7 +2723,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[23]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2658,7 +2736,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{23}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Task) GetStage() uint32 {
@@ -2781,7 +2859,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2793,7 +2871,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[24]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2806,7 +2884,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{24}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Row) GetVariables() []string {
@@ -2870,7 +2948,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2882,7 +2960,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[25]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2895,7 +2973,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{25}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Group) GetValue() string {
@@ -2929,7 +3007,7 @@ type Assignment struct {
 
 func (x *Assignment) Reset() {
 	*x = Assignment{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2941,7 +3019,7 @@ func (x *Assignment) String() string {
 func (*Assignment) ProtoMessage() {}
 
 func (x *Assignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[26]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2954,7 +3032,7 @@ func (x *Assignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assignment.ProtoReflect.Descriptor instead.
 func (*Assignment) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{26}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Assignment) GetAttempt() uint64 {
@@ -3021,7 +3099,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3033,7 +3111,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[27]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3046,7 +3124,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{27}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExchangeRequest) GetJobId() string {
@@ -3168,7 +3246,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3180,7 +3258,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[28]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3193,7 +3271,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{28}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Outcome) GetAttempt() uint64 {
@@ -3332,7 +3410,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3344,7 +3422,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[29]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3357,7 +3435,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{29}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ExchangeResponse) GetOutcomes() []*Outcome {
@@ -3467,7 +3545,7 @@ type EndRequest struct {
 
 func (x *EndRequest) Reset() {
 	*x = EndRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3479,7 +3557,7 @@ func (x *EndRequest) String() string {
 func (*EndRequest) ProtoMessage() {}
 
 func (x *EndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[30]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3492,7 +3570,7 @@ func (x *EndRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndRequest.ProtoReflect.Descriptor instead.
 func (*EndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{30}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EndRequest) GetJobId() string {
@@ -3512,7 +3590,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3602,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[31]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3615,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{31}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *StatusRequest) GetJobId() string {
@@ -3571,7 +3649,7 @@ type OpenShellRequest struct {
 
 func (x *OpenShellRequest) Reset() {
 	*x = OpenShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3661,7 @@ func (x *OpenShellRequest) String() string {
 func (*OpenShellRequest) ProtoMessage() {}
 
 func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[32]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3674,7 @@ func (x *OpenShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenShellRequest.ProtoReflect.Descriptor instead.
 func (*OpenShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{32}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *OpenShellRequest) GetPlan() *Plan {
@@ -3659,7 +3737,7 @@ type ShellRequest struct {
 
 func (x *ShellRequest) Reset() {
 	*x = ShellRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3749,7 @@ func (x *ShellRequest) String() string {
 func (*ShellRequest) ProtoMessage() {}
 
 func (x *ShellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[33]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3762,7 @@ func (x *ShellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellRequest.ProtoReflect.Descriptor instead.
 func (*ShellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{33}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ShellRequest) GetShellId() string {
@@ -3753,7 +3831,7 @@ type ShellResponse struct {
 
 func (x *ShellResponse) Reset() {
 	*x = ShellResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3765,7 +3843,7 @@ func (x *ShellResponse) String() string {
 func (*ShellResponse) ProtoMessage() {}
 
 func (x *ShellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[34]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3778,7 +3856,7 @@ func (x *ShellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShellResponse.ProtoReflect.Descriptor instead.
 func (*ShellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{34}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShellResponse) GetOffset() int64 {
@@ -3834,7 +3912,7 @@ type AssetRequest struct {
 
 func (x *AssetRequest) Reset() {
 	*x = AssetRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3846,7 +3924,7 @@ func (x *AssetRequest) String() string {
 func (*AssetRequest) ProtoMessage() {}
 
 func (x *AssetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[35]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3859,7 +3937,7 @@ func (x *AssetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetRequest.ProtoReflect.Descriptor instead.
 func (*AssetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{35}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AssetRequest) GetVersion() string {
@@ -3887,7 +3965,7 @@ type AssetResponse struct {
 
 func (x *AssetResponse) Reset() {
 	*x = AssetResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3899,7 +3977,7 @@ func (x *AssetResponse) String() string {
 func (*AssetResponse) ProtoMessage() {}
 
 func (x *AssetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[36]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3912,7 +3990,7 @@ func (x *AssetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AssetResponse.ProtoReflect.Descriptor instead.
 func (*AssetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{36}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *AssetResponse) GetParent() uint32 {
@@ -3943,7 +4021,7 @@ type LogsRequest struct {
 
 func (x *LogsRequest) Reset() {
 	*x = LogsRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3955,7 +4033,7 @@ func (x *LogsRequest) String() string {
 func (*LogsRequest) ProtoMessage() {}
 
 func (x *LogsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[37]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3968,7 +4046,7 @@ func (x *LogsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsRequest.ProtoReflect.Descriptor instead.
 func (*LogsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{37}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *LogsRequest) GetJobId() string {
@@ -4008,7 +4086,7 @@ type LogsResponse struct {
 
 func (x *LogsResponse) Reset() {
 	*x = LogsResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4020,7 +4098,7 @@ func (x *LogsResponse) String() string {
 func (*LogsResponse) ProtoMessage() {}
 
 func (x *LogsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[38]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4033,7 +4111,7 @@ func (x *LogsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogsResponse.ProtoReflect.Descriptor instead.
 func (*LogsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{38}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *LogsResponse) GetLogs() []*TaskLog {
@@ -4058,7 +4136,7 @@ type TaskLog struct {
 
 func (x *TaskLog) Reset() {
 	*x = TaskLog{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4070,7 +4148,7 @@ func (x *TaskLog) String() string {
 func (*TaskLog) ProtoMessage() {}
 
 func (x *TaskLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[39]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4083,7 +4161,7 @@ func (x *TaskLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskLog.ProtoReflect.Descriptor instead.
 func (*TaskLog) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{39}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *TaskLog) GetStage() uint32 {
@@ -4148,7 +4226,7 @@ type PieceRequest struct {
 
 func (x *PieceRequest) Reset() {
 	*x = PieceRequest{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4160,7 +4238,7 @@ func (x *PieceRequest) String() string {
 func (*PieceRequest) ProtoMessage() {}
 
 func (x *PieceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[40]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4173,7 +4251,7 @@ func (x *PieceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceRequest.ProtoReflect.Descriptor instead.
 func (*PieceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{40}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *PieceRequest) GetJobId() string {
@@ -4298,7 +4376,7 @@ type PieceResponse struct {
 
 func (x *PieceResponse) Reset() {
 	*x = PieceResponse{}
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[41]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4310,7 +4388,7 @@ func (x *PieceResponse) String() string {
 func (*PieceResponse) ProtoMessage() {}
 
 func (x *PieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_job_jobpb_job_proto_msgTypes[41]
+	mi := &file_internal_job_jobpb_job_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4323,7 +4401,7 @@ func (x *PieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceResponse.ProtoReflect.Descriptor instead.
 func (*PieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{41}
+	return file_internal_job_jobpb_job_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PieceResponse) GetSummary() []int64 {
@@ -4397,7 +4475,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\vOutputQuota\x12'\n" +
 	"\x0fremaining_bytes\x18\x01 \x01(\x03R\x0eremainingBytes\x12\x17\n" +
 	"\aread_id\x18\x02 \x01(\x03R\x06readId\x12 \n" +
-	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\xde\x0f\n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescriptionJ\x04\b\x04\x10\x05\"\xa0\x10\n" +
 	"\x04Plan\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x19\n" +
 	"\bowner_id\x18\x02 \x01(\x04R\aownerId\x12)\n" +
@@ -4458,7 +4536,14 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\tafter_ids\x18\xf8\x03 \x03(\tR\bafterIds\x120\n" +
 	"\n" +
 	"image_plan\x18\x80\x05 \x01(\v2\x10.mobula.job.PlanR\timagePlan\x12$\n" +
-	"\rstage_digests\x18\xbc\x05 \x03(\fR\fstageDigestsJ\x04\b@\x10A\"h\n" +
+	"\rstage_digests\x18\xbc\x05 \x03(\fR\fstageDigests\x12@\n" +
+	"\x0egrouped_stages\x18\xbd\x05 \x03(\v2\x18.mobula.job.GroupedStageR\rgroupedStagesJ\x04\b@\x10A\"\x96\x01\n" +
+	"\fGroupedStage\x12\x14\n" +
+	"\x05stage\x18\x01 \x01(\rR\x05stage\x12\x1d\n" +
+	"\n" +
+	"last_phase\x18\x02 \x01(\rR\tlastPhase\x12%\n" +
+	"\x0egroup_variable\x18\x03 \x01(\tR\rgroupVariable\x12*\n" +
+	"\x11group_key_pattern\x18\x04 \x01(\tR\x0fgroupKeyPattern\"h\n" +
 	"\rPhaseSettings\x12*\n" +
 	"\x06limits\x18\x01 \x01(\v2\x12.mobula.job.LimitsR\x06limits\x12+\n" +
 	"\x05image\x18\x02 \x01(\v2\x15.mobula.cluster.ImageR\x05image\"_\n" +
@@ -4819,7 +4904,7 @@ func file_internal_job_jobpb_job_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_job_jobpb_job_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_internal_job_jobpb_job_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(State)(0),                      // 0: mobula.job.State
 	(OutcomeKind)(0),                // 1: mobula.job.OutcomeKind
@@ -4830,122 +4915,124 @@ var file_internal_job_jobpb_job_proto_goTypes = []any{
 	(*ReadScope)(nil),               // 6: mobula.job.ReadScope
 	(*OutputQuota)(nil),             // 7: mobula.job.OutputQuota
 	(*Plan)(nil),                    // 8: mobula.job.Plan
-	(*PhaseSettings)(nil),           // 9: mobula.job.PhaseSettings
-	(*TableLocation)(nil),           // 10: mobula.job.TableLocation
-	(*PathRoot)(nil),                // 11: mobula.job.PathRoot
-	(*AssetSummary)(nil),            // 12: mobula.job.AssetSummary
-	(*Progress)(nil),                // 13: mobula.job.Progress
-	(*StderrSummary)(nil),           // 14: mobula.job.StderrSummary
-	(*StderrLine)(nil),              // 15: mobula.job.StderrLine
-	(*Record)(nil),                  // 16: mobula.job.Record
-	(*HostProgram)(nil),             // 17: mobula.job.HostProgram
-	(*InitResult)(nil),              // 18: mobula.job.InitResult
-	(*HostChange)(nil),              // 19: mobula.job.HostChange
-	(*Failure)(nil),                 // 20: mobula.job.Failure
-	(*FailureLog)(nil),              // 21: mobula.job.FailureLog
-	(*StreamExcerpt)(nil),           // 22: mobula.job.StreamExcerpt
-	(*Result)(nil),                  // 23: mobula.job.Result
-	(*OutputFile)(nil),              // 24: mobula.job.OutputFile
-	(*ReusedOutput)(nil),            // 25: mobula.job.ReusedOutput
-	(*Task)(nil),                    // 26: mobula.job.Task
-	(*Row)(nil),                     // 27: mobula.job.Row
-	(*Group)(nil),                   // 28: mobula.job.Group
-	(*Assignment)(nil),              // 29: mobula.job.Assignment
-	(*ExchangeRequest)(nil),         // 30: mobula.job.ExchangeRequest
-	(*Outcome)(nil),                 // 31: mobula.job.Outcome
-	(*ExchangeResponse)(nil),        // 32: mobula.job.ExchangeResponse
-	(*EndRequest)(nil),              // 33: mobula.job.EndRequest
-	(*StatusRequest)(nil),           // 34: mobula.job.StatusRequest
-	(*OpenShellRequest)(nil),        // 35: mobula.job.OpenShellRequest
-	(*ShellRequest)(nil),            // 36: mobula.job.ShellRequest
-	(*ShellResponse)(nil),           // 37: mobula.job.ShellResponse
-	(*AssetRequest)(nil),            // 38: mobula.job.AssetRequest
-	(*AssetResponse)(nil),           // 39: mobula.job.AssetResponse
-	(*LogsRequest)(nil),             // 40: mobula.job.LogsRequest
-	(*LogsResponse)(nil),            // 41: mobula.job.LogsResponse
-	(*TaskLog)(nil),                 // 42: mobula.job.TaskLog
-	(*PieceRequest)(nil),            // 43: mobula.job.PieceRequest
-	(*PieceResponse)(nil),           // 44: mobula.job.PieceResponse
-	nil,                             // 45: mobula.job.Progress.GroupCountsEntry
-	nil,                             // 46: mobula.job.Record.RejectedAttemptsEntry
-	(*metadatapb.NamedKey)(nil),     // 47: mobula.metadata.NamedKey
-	(*clusterpb.Bucket)(nil),        // 48: mobula.cluster.Bucket
-	(*clusterpb.Image)(nil),         // 49: mobula.cluster.Image
-	(*blobpb.Blob)(nil),             // 50: mobula.blob.Blob
-	(*metadatapb.PinnedObject)(nil), // 51: mobula.metadata.PinnedObject
+	(*GroupedStage)(nil),            // 9: mobula.job.GroupedStage
+	(*PhaseSettings)(nil),           // 10: mobula.job.PhaseSettings
+	(*TableLocation)(nil),           // 11: mobula.job.TableLocation
+	(*PathRoot)(nil),                // 12: mobula.job.PathRoot
+	(*AssetSummary)(nil),            // 13: mobula.job.AssetSummary
+	(*Progress)(nil),                // 14: mobula.job.Progress
+	(*StderrSummary)(nil),           // 15: mobula.job.StderrSummary
+	(*StderrLine)(nil),              // 16: mobula.job.StderrLine
+	(*Record)(nil),                  // 17: mobula.job.Record
+	(*HostProgram)(nil),             // 18: mobula.job.HostProgram
+	(*InitResult)(nil),              // 19: mobula.job.InitResult
+	(*HostChange)(nil),              // 20: mobula.job.HostChange
+	(*Failure)(nil),                 // 21: mobula.job.Failure
+	(*FailureLog)(nil),              // 22: mobula.job.FailureLog
+	(*StreamExcerpt)(nil),           // 23: mobula.job.StreamExcerpt
+	(*Result)(nil),                  // 24: mobula.job.Result
+	(*OutputFile)(nil),              // 25: mobula.job.OutputFile
+	(*ReusedOutput)(nil),            // 26: mobula.job.ReusedOutput
+	(*Task)(nil),                    // 27: mobula.job.Task
+	(*Row)(nil),                     // 28: mobula.job.Row
+	(*Group)(nil),                   // 29: mobula.job.Group
+	(*Assignment)(nil),              // 30: mobula.job.Assignment
+	(*ExchangeRequest)(nil),         // 31: mobula.job.ExchangeRequest
+	(*Outcome)(nil),                 // 32: mobula.job.Outcome
+	(*ExchangeResponse)(nil),        // 33: mobula.job.ExchangeResponse
+	(*EndRequest)(nil),              // 34: mobula.job.EndRequest
+	(*StatusRequest)(nil),           // 35: mobula.job.StatusRequest
+	(*OpenShellRequest)(nil),        // 36: mobula.job.OpenShellRequest
+	(*ShellRequest)(nil),            // 37: mobula.job.ShellRequest
+	(*ShellResponse)(nil),           // 38: mobula.job.ShellResponse
+	(*AssetRequest)(nil),            // 39: mobula.job.AssetRequest
+	(*AssetResponse)(nil),           // 40: mobula.job.AssetResponse
+	(*LogsRequest)(nil),             // 41: mobula.job.LogsRequest
+	(*LogsResponse)(nil),            // 42: mobula.job.LogsResponse
+	(*TaskLog)(nil),                 // 43: mobula.job.TaskLog
+	(*PieceRequest)(nil),            // 44: mobula.job.PieceRequest
+	(*PieceResponse)(nil),           // 45: mobula.job.PieceResponse
+	nil,                             // 46: mobula.job.Progress.GroupCountsEntry
+	nil,                             // 47: mobula.job.Record.RejectedAttemptsEntry
+	(*metadatapb.NamedKey)(nil),     // 48: mobula.metadata.NamedKey
+	(*clusterpb.Bucket)(nil),        // 49: mobula.cluster.Bucket
+	(*clusterpb.Image)(nil),         // 50: mobula.cluster.Image
+	(*blobpb.Blob)(nil),             // 51: mobula.blob.Blob
+	(*metadatapb.PinnedObject)(nil), // 52: mobula.metadata.PinnedObject
 }
 var file_internal_job_jobpb_job_proto_depIdxs = []int32{
 	3,  // 0: mobula.job.Plan.stages:type_name -> mobula.job.Stage
 	4,  // 1: mobula.job.Plan.limits:type_name -> mobula.job.Limits
 	5,  // 2: mobula.job.Plan.sidecars:type_name -> mobula.job.SidecarRule
-	47, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
-	48, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
-	48, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
+	48, // 3: mobula.job.Plan.assets:type_name -> mobula.metadata.NamedKey
+	49, // 4: mobula.job.Plan.buckets:type_name -> mobula.cluster.Bucket
+	49, // 5: mobula.job.Plan.output_bucket:type_name -> mobula.cluster.Bucket
 	6,  // 6: mobula.job.Plan.read_scopes:type_name -> mobula.job.ReadScope
-	12, // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
-	48, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
-	48, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
-	48, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
-	49, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
-	10, // 12: mobula.job.Plan.table:type_name -> mobula.job.TableLocation
-	11, // 13: mobula.job.Plan.path_roots:type_name -> mobula.job.PathRoot
-	9,  // 14: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
+	13, // 7: mobula.job.Plan.asset_summaries:type_name -> mobula.job.AssetSummary
+	49, // 8: mobula.job.Plan.publish_bucket:type_name -> mobula.cluster.Bucket
+	49, // 9: mobula.job.Plan.intermediate_bucket:type_name -> mobula.cluster.Bucket
+	49, // 10: mobula.job.Plan.staging_bucket:type_name -> mobula.cluster.Bucket
+	50, // 11: mobula.job.Plan.images:type_name -> mobula.cluster.Image
+	11, // 12: mobula.job.Plan.table:type_name -> mobula.job.TableLocation
+	12, // 13: mobula.job.Plan.path_roots:type_name -> mobula.job.PathRoot
+	10, // 14: mobula.job.Plan.phase_settings:type_name -> mobula.job.PhaseSettings
 	8,  // 15: mobula.job.Plan.image_plan:type_name -> mobula.job.Plan
-	4,  // 16: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
-	49, // 17: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
-	14, // 18: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
-	45, // 19: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
-	15, // 20: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
-	8,  // 21: mobula.job.Record.plan:type_name -> mobula.job.Plan
-	0,  // 22: mobula.job.Record.state:type_name -> mobula.job.State
-	13, // 23: mobula.job.Record.progress:type_name -> mobula.job.Progress
-	46, // 24: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
-	18, // 25: mobula.job.Record.init:type_name -> mobula.job.InitResult
-	17, // 26: mobula.job.Record.host_programs:type_name -> mobula.job.HostProgram
-	20, // 27: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
-	24, // 28: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
-	21, // 29: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
-	22, // 30: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
-	22, // 31: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
-	20, // 32: mobula.job.Result.failure:type_name -> mobula.job.Failure
-	24, // 33: mobula.job.Result.files:type_name -> mobula.job.OutputFile
-	27, // 34: mobula.job.Result.row:type_name -> mobula.job.Row
-	17, // 35: mobula.job.Result.host_programs:type_name -> mobula.job.HostProgram
-	50, // 36: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
-	23, // 37: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
-	48, // 38: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
-	48, // 39: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
-	51, // 40: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
-	51, // 41: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
-	25, // 42: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
-	20, // 43: mobula.job.Task.failure:type_name -> mobula.job.Failure
-	27, // 44: mobula.job.Task.row:type_name -> mobula.job.Row
-	28, // 45: mobula.job.Task.group:type_name -> mobula.job.Group
-	8,  // 46: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
-	29, // 47: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
-	7,  // 48: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
-	7,  // 49: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
-	18, // 50: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
-	1,  // 51: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
-	26, // 52: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
-	18, // 53: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
-	31, // 54: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
-	2,  // 55: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
-	17, // 56: mobula.job.ExchangeResponse.host_programs:type_name -> mobula.job.HostProgram
-	8,  // 57: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
-	26, // 58: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
-	20, // 59: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
-	8,  // 60: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
-	42, // 61: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
-	51, // 62: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
-	23, // 63: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
-	24, // 64: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
-	17, // 65: mobula.job.PieceResponse.host_programs:type_name -> mobula.job.HostProgram
-	66, // [66:66] is the sub-list for method output_type
-	66, // [66:66] is the sub-list for method input_type
-	66, // [66:66] is the sub-list for extension type_name
-	66, // [66:66] is the sub-list for extension extendee
-	0,  // [0:66] is the sub-list for field type_name
+	9,  // 16: mobula.job.Plan.grouped_stages:type_name -> mobula.job.GroupedStage
+	4,  // 17: mobula.job.PhaseSettings.limits:type_name -> mobula.job.Limits
+	50, // 18: mobula.job.PhaseSettings.image:type_name -> mobula.cluster.Image
+	15, // 19: mobula.job.Progress.stderr:type_name -> mobula.job.StderrSummary
+	46, // 20: mobula.job.Progress.group_counts:type_name -> mobula.job.Progress.GroupCountsEntry
+	16, // 21: mobula.job.StderrSummary.last_lines:type_name -> mobula.job.StderrLine
+	8,  // 22: mobula.job.Record.plan:type_name -> mobula.job.Plan
+	0,  // 23: mobula.job.Record.state:type_name -> mobula.job.State
+	14, // 24: mobula.job.Record.progress:type_name -> mobula.job.Progress
+	47, // 25: mobula.job.Record.rejected_attempts:type_name -> mobula.job.Record.RejectedAttemptsEntry
+	19, // 26: mobula.job.Record.init:type_name -> mobula.job.InitResult
+	18, // 27: mobula.job.Record.host_programs:type_name -> mobula.job.HostProgram
+	21, // 28: mobula.job.InitResult.failure:type_name -> mobula.job.Failure
+	25, // 29: mobula.job.InitResult.archive:type_name -> mobula.job.OutputFile
+	22, // 30: mobula.job.Failure.log:type_name -> mobula.job.FailureLog
+	23, // 31: mobula.job.FailureLog.stderr:type_name -> mobula.job.StreamExcerpt
+	23, // 32: mobula.job.FailureLog.stdout:type_name -> mobula.job.StreamExcerpt
+	21, // 33: mobula.job.Result.failure:type_name -> mobula.job.Failure
+	25, // 34: mobula.job.Result.files:type_name -> mobula.job.OutputFile
+	28, // 35: mobula.job.Result.row:type_name -> mobula.job.Row
+	18, // 36: mobula.job.Result.host_programs:type_name -> mobula.job.HostProgram
+	51, // 37: mobula.job.ReusedOutput.blob:type_name -> mobula.blob.Blob
+	24, // 38: mobula.job.ReusedOutput.result:type_name -> mobula.job.Result
+	49, // 39: mobula.job.ReusedOutput.file_bucket:type_name -> mobula.cluster.Bucket
+	49, // 40: mobula.job.ReusedOutput.output_bucket:type_name -> mobula.cluster.Bucket
+	52, // 41: mobula.job.Task.input:type_name -> mobula.metadata.PinnedObject
+	52, // 42: mobula.job.Task.sidecars:type_name -> mobula.metadata.PinnedObject
+	26, // 43: mobula.job.Task.reused:type_name -> mobula.job.ReusedOutput
+	21, // 44: mobula.job.Task.failure:type_name -> mobula.job.Failure
+	28, // 45: mobula.job.Task.row:type_name -> mobula.job.Row
+	29, // 46: mobula.job.Task.group:type_name -> mobula.job.Group
+	8,  // 47: mobula.job.ExchangeRequest.plan:type_name -> mobula.job.Plan
+	30, // 48: mobula.job.ExchangeRequest.assignments:type_name -> mobula.job.Assignment
+	7,  // 49: mobula.job.ExchangeRequest.output_quota:type_name -> mobula.job.OutputQuota
+	7,  // 50: mobula.job.ExchangeRequest.intermediate_quota:type_name -> mobula.job.OutputQuota
+	19, // 51: mobula.job.ExchangeRequest.init:type_name -> mobula.job.InitResult
+	1,  // 52: mobula.job.Outcome.kind:type_name -> mobula.job.OutcomeKind
+	27, // 53: mobula.job.Outcome.replacement:type_name -> mobula.job.Task
+	19, // 54: mobula.job.Outcome.init:type_name -> mobula.job.InitResult
+	32, // 55: mobula.job.ExchangeResponse.outcomes:type_name -> mobula.job.Outcome
+	2,  // 56: mobula.job.ExchangeResponse.preparation:type_name -> mobula.job.Preparation
+	18, // 57: mobula.job.ExchangeResponse.host_programs:type_name -> mobula.job.HostProgram
+	8,  // 58: mobula.job.OpenShellRequest.plan:type_name -> mobula.job.Plan
+	27, // 59: mobula.job.OpenShellRequest.task:type_name -> mobula.job.Task
+	21, // 60: mobula.job.ShellResponse.failure:type_name -> mobula.job.Failure
+	8,  // 61: mobula.job.ShellResponse.rights:type_name -> mobula.job.Plan
+	43, // 62: mobula.job.LogsResponse.logs:type_name -> mobula.job.TaskLog
+	52, // 63: mobula.job.PieceRequest.input:type_name -> mobula.metadata.PinnedObject
+	24, // 64: mobula.job.PieceResponse.result:type_name -> mobula.job.Result
+	25, // 65: mobula.job.PieceResponse.staged_output:type_name -> mobula.job.OutputFile
+	18, // 66: mobula.job.PieceResponse.host_programs:type_name -> mobula.job.HostProgram
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_job_jobpb_job_proto_init() }
@@ -4953,14 +5040,14 @@ func file_internal_job_jobpb_job_proto_init() {
 	if File_internal_job_jobpb_job_proto != nil {
 		return
 	}
-	file_internal_job_jobpb_job_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_job_jobpb_job_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_job_jobpb_job_proto_rawDesc), len(file_internal_job_jobpb_job_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,11 +28,35 @@ func HasSameStage(earlier, plan *jobpb.Plan, stage uint32) bool {
 	return int(stage) < min(len(digests), len(ownDigests)) && bytes.Equal(digests[stage], ownDigests[stage])
 }
 
-// HasSameGrouping reports whether both plans have the stage, and form its groups alike. It is false for a tombstone.
+// ListGroupedStages returns the stages that have groups, also for a tombstone since format version 5.
+func ListGroupedStages(plan *jobpb.Plan) (grouped []*jobpb.GroupedStage) {
+	if len(plan.Stages) == 0 {
+		return plan.GroupedStages
+	}
+	for index, stage := range plan.Stages {
+		if index := uint32(index); HasGroups(plan, index) {
+			grouped = append(grouped, &jobpb.GroupedStage{
+				Stage: index, LastPhase: GetLastPhase(plan, index), GroupVariable: stage.GroupVariable, GroupKeyPattern: stage.GroupKeyPattern,
+			})
+		}
+	}
+	return grouped
+}
+
+// FindSameGrouping returns the stage of earlier if both plans form its groups alike, and otherwise nil. earlier may be a tombstone.
+func FindSameGrouping(earlier, plan *jobpb.Plan, stage uint32) *jobpb.GroupedStage {
+	for _, grouped := range ListGroupedStages(earlier) {
+		if grouped.Stage == stage && HasGroups(plan, stage) &&
+			grouped.GroupVariable == plan.Stages[stage].GroupVariable && grouped.GroupKeyPattern == plan.Stages[stage].GroupKeyPattern {
+			return grouped
+		}
+	}
+	return nil
+}
+
+// HasSameGrouping reports whether FindSameGrouping finds the stage.
 func HasSameGrouping(earlier, plan *jobpb.Plan, stage uint32) bool {
-	return HasGroups(earlier, stage) && HasGroups(plan, stage) &&
-		earlier.Stages[stage].GroupVariable == plan.Stages[stage].GroupVariable &&
-		earlier.Stages[stage].GroupKeyPattern == plan.Stages[stage].GroupKeyPattern
+	return FindSameGrouping(earlier, plan, stage) != nil
 }
 
 // IsSameAnalysis reports whether both plans make the same of equal inputs, up to lastStage. earlier may be a tombstone,

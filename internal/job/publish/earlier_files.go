@@ -98,7 +98,7 @@ func (p *Publisher) visitRemovedRunFiles(
 			return nil
 		case current.stage == 0:
 			file.taskKey, file.isTaskExact = jobplan.ComputeTaskKey(origin.InputUrl, 0), !jobplan.IsRowDescription(origin.InputUrl)
-		case origin.Phase != jobplan.GetLastPhase(p.plan, current.stage):
+		case origin.Phase != p.getLastPhase(file.run, current.stage):
 			return nil
 		case jobplan.HasGroups(p.plan, current.stage):
 			file.taskKey, file.isTaskExact = origin.Group, true
@@ -107,6 +107,14 @@ func (p *Publisher) visitRemovedRunFiles(
 		}
 		return visit(file)
 	})
+}
+
+// getLastPhase returns the phase that the stage's files of a removed run name. Unless it has the same groups, this job's is assumed.
+func (p *Publisher) getLastPhase(run *earlierRun, stage uint32) uint32 {
+	if grouped := jobplan.FindSameGrouping(run.plan, p.plan, stage); grouped != nil {
+		return grouped.LastPhase
+	}
+	return jobplan.GetLastPhase(p.plan, stage)
 }
 
 // visitOtherOutputs calls visit concurrently for the other jobs' objects under the prefix that current does not name.

@@ -143,6 +143,7 @@ func getTombstonePlan(plan *jobpb.Plan) *jobpb.Plan {
 		kept.PublishBucket = &clusterpb.Bucket{Id: plan.PublishBucket.Id}
 		kept.PublishPrefix, kept.OutputPrefix = plan.PublishPrefix, plan.OutputPrefix
 		kept.MapDigest, kept.StageDigests = plan.MapDigest, jobplan.ListStageDigests(plan)
+		kept.GroupedStages = jobplan.ListGroupedStages(plan)
 		kept.JoinsBytes, kept.JoinsText = plan.JoinsBytes, plan.JoinsText
 	}
 	return kept

@@ -186,6 +186,28 @@ func TestReuseNamesExactlyTheStaleFiles(t *testing.T) {
 	}
 }
 
+func TestRemovalKeepsTheVerdictOnTheGroupsOfAnEditedReducer(t *testing.T) {
+	t.Parallel()
+	running := startCluster(t, 1)
+	for _, addedMaps := range [][]api.Phase{nil, {mapPhase("cat")}} {
+		f := newFixture(t, running)
+		spec := f.runFirstJob(f.newGroupSpec())
+		firstID := spec.Reuse
+		spec.Phases[1].Command = ": edited; " + writeGroupFile
+		spec.Phases, spec.Inputs = slices.Insert(spec.Phases, 1, addedMaps...), []string{f.getURL("in/a*")}
+		spec = f.runFirstJob(spec)
+		checkVerdicts := func() {
+			f.deleteKey("in/b1")
+			f.requireStaleFiles(spec, "b")
+			f.putObjects(map[string]string{"in/b1": "b1\n"})
+			f.runToEnd(spec, api.JobSucceeded)
+		}
+		checkVerdicts()
+		f.removeToTombstone(firstID)
+		checkVerdicts()
+	}
+}
+
 func TestFailedReduceTaskStopsOnlyItsOwnGroup(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
