@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/mobula-store/mobula/internal/credit"
-	"github.com/mobula-store/mobula/internal/format"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/metadata/shard"
 	"github.com/mobula-store/mobula/internal/rpc"
@@ -113,11 +112,9 @@ func (c *Client) ListReservingJobs(ctx context.Context) ([]string, error) {
 	return slices.Sorted(maps.Keys(ids)), err
 }
 
-// ListReservedFiles returns the files of a job's phase that are reserved, and so not linked yet. Before format version 5 it returns none.
+// ListReservedFiles returns the files of a job's phase that are reserved, and so not linked yet.
+// A replica of version 4 ignores ReservingJobId, and answers with every job's reservations but without their files.
 func (c *Client) ListReservedFiles(ctx context.Context, jobID string, phase uint32) (files []*metadatapb.StagedFile, _ error) {
-	if format.GetActive() < format.Version5 {
-		return nil, nil
-	}
 	query := newTableQuery(metadatapb.Table_TABLE_RESERVATIONS)
 	query.ReservingJobId = jobID
 	reservationsByShard, err := collectAllShards(ctx, c, query, (*metadatapb.Answer).GetReservations)

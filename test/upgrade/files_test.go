@@ -28,7 +28,8 @@ func TestInterruptedPublicationOfVersion3IsCompleted(t *testing.T) {
 		_, err := c.East.HeadObject(ctx, bucket, "published/early-1")
 		assert.NoError(t, err)
 	})
-	require.NoError(t, c.Kill(ctx))
+	require.NoError(t, c.Kill(ctx, east, west, witness))
+	require.NoError(t, c.Down(ctx))
 
 	startCurrentBinary(c.Cluster)
 	c.waitForJob(id, api.JobSucceeded)
@@ -41,4 +42,35 @@ func TestInterruptedPublicationOfVersion3IsCompleted(t *testing.T) {
 		}
 	}
 	harness.RequireObjects(t, c.East, expected)
+}
+
+func TestListedFilesExistBeforeTheFinalization(t *testing.T) {
+	const inputCount = 8
+	c, ctx := &contents{Cluster: startReleaseCluster(t, previousRelease), t: t}, t.Context()
+	require.NoError(t, c.East.CreateBucket(ctx, bucket))
+	inputs := map[string][]byte{}
+	for index := range inputCount {
+		inputs[fmt.Sprint("in/", index)] = []byte("\n")
+	}
+	harness.PutObjects(t, c.East, inputs)
+	require.NoError(t, c.Kill(ctx, east, west, witness))
+	require.NoError(t, c.Down(ctx))
+	startCurrentBinary(c.Cluster)
+
+	// Only some of the listings fall between a result's commit and its links.
+	const command = `sleep 0.${MOBULA_INPUT##*/}; for index in $(seq 50); do echo >"$MOBULA_OUTPUT_DIR/${MOBULA_INPUT##*/}-$index"; done`
+	id, err := c.East.SubmitJob(ctx, &api.JobSpec{
+		Phases: []api.Phase{{Type: api.Map, Command: command}}, Inputs: []string{"s3://runs/in/"}, Publish: "s3://runs/published/",
+	})
+	require.NoError(t, err)
+	for isChecked := map[string]bool{}; len(isChecked) < inputCount; {
+		for _, result := range c.listResults(id) {
+			require.Nil(t, result.Error)
+			if !isChecked[result.Input] {
+				_, err := c.East.HeadObject(ctx, bucket, strings.TrimPrefix(result.Files[0], "s3://runs/"))
+				require.NoError(t, err, result.Files[0])
+				isChecked[result.Input] = true
+			}
+		}
+	}
 }
