@@ -5,7 +5,6 @@ package indexcheck
 
 import (
 	"bufio"
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -221,21 +220,57 @@ func findSequenceMismatch(content io.Reader, data *io.SectionReader) (offset int
 		if _, err := fmt.Sscan(numbers, &length, &offset, &lineLength, &lineSize); err != nil || min(length, offset, lineLength) <= 0 {
 			continue
 		}
-		windowSize := min(offset, textWindowSize)
-		before, endsLine := strings.CutSuffix(readText(data, offset-windowSize, windowSize), "\n")
-		before = strings.TrimRight(before, "\r\n")
-		lineStart := strings.LastIndexByte(before, '\n') + 1
-		if isWholeLine := lineStart > 0 || windowSize == offset; !endsLine || isWholeLine && !strings.Contains(before[lineStart:], name) {
+		terminator, hasHeader := readHeaderTerminator(data, offset, name)
+		if !hasHeader {
 			return offset, true
 		}
-		lastBase := offset + (length-1)/lineLength*lineSize + (length-1)%lineLength
-		after := []byte(readText(data, lastBase, textWindowSize))
-		if len(after) == 0 || unicode.IsSpace(rune(after[0])) {
-			return lastBase, true
-		}
-		if next := bytes.TrimSpace(after[1:]); len(next) > 0 && next[0] < unicode.MaxASCII && unicode.IsLetter(rune(next[0])) {
+		// Indexers differ in whether a space is a base, so a line that has one leaves the sequence's end unknown.
+		lastLine := offset + (length-1)/lineLength*lineSize
+		lastBase := lastLine + (length-1)%lineLength
+		if lineSize == lineLength+int64(len(terminator)) && !endsSequence(data, lastLine, lastBase) {
 			return lastBase, true
 		}
 	}
 	return 0, false
+}
+
+// isNotBase is true for whitespace, control characters and all beyond ASCII.
+func isNotBase(character rune) bool { return character <= ' ' || character > '~' }
+
+// readHeaderTerminator returns the line terminator before offset, and whether that line may have name.
+func readHeaderTerminator(data *io.SectionReader, offset int64, name string) (terminator string, hasHeader bool) {
+	windowSize := min(offset, textWindowSize)
+	window := readText(data, offset-windowSize, windowSize+1)
+	if int64(len(window)) <= windowSize || window[windowSize-1:] == "\r\n" {
+		return "", false
+	}
+	before := window[:windowSize]
+	header := strings.TrimRight(before, "\r\n")
+	if terminator = before[len(header):]; strings.HasSuffix(before, "\r\n") {
+		terminator = "\r\n"
+	} else if terminator != "" {
+		terminator = "\n"
+	}
+	// htsjdk encodes a name's bytes beyond ASCII again, and bedtools keeps its carriage return.
+	if end := strings.IndexFunc(name, isNotBase); end >= 0 {
+		name = name[:end]
+	}
+	lineStart := strings.LastIndexByte(header, '\n') + 1
+	isWholeLine := lineStart > 0 || windowSize == offset
+	return terminator, terminator != "" && (!isWholeLine || strings.Contains(header[lineStart:], name))
+}
+
+// endsSequence reports whether a sequence may end at lastBase, in the line that starts at lastLine.
+func endsSequence(data *io.SectionReader, lastLine, lastBase int64) bool {
+	beforeSize := min(lastBase-lastLine, textWindowSize)
+	window := readText(data, lastBase-beforeSize, beforeSize+textWindowSize)
+	if int64(len(window)) <= beforeSize {
+		return false
+	}
+	line := window[:beforeSize+1]
+	if strings.ContainsAny(line, "\r\n") {
+		return false
+	}
+	next := strings.TrimSpace(window[len(line):])
+	return strings.ContainsFunc(line, isNotBase) || next == "" || next[0] > unicode.MaxASCII || !unicode.IsLetter(rune(next[0]))
 }

@@ -64,6 +64,32 @@ func hasMismatch(name string, index, data []byte) bool {
 	return isMismatch
 }
 
+// Each index is the output of the named program.
+func TestFreshIndexOfAnIrregularFASTAFits(t *testing.T) {
+	for _, c := range []struct{ program, data, index string }{
+		{"samtools", "> a b\nACGT\nAC\n", "a\t6\t6\t4\t5\n"},
+		{"samtools", ">a\nACGT ACGT\nACGT ACGT\n", "a\t16\t3\t8\t10\n"},
+		{"samtools", ">a\nACGTACGT\nAC GT\n", "a\t12\t3\t8\t9\n"},
+		{"samtools", ">a\n ACGT\n ACGT\n", "a\t8\t3\t4\t6\n"},
+		{"htsjdk", ">a\nACGT \nAC \n", "a\t8\t3\t5\t6\n"},
+		{"htsjdk", ">a\rACGT\rAC\r", "a\t6\t3\t4\t5\n"},
+		{"htsjdk", ">é\nACGT\n", "Ã©\t4\t4\t4\t5\n"},
+		{"bedtools", ">a\r\nACGT\r\nAC\r\n", "a\r\t8\t4\t5\t6\n"},
+	} {
+		require.False(t, hasMismatch("a.fa.fai", []byte(c.index), []byte(c.data)), "%s on %q", c.program, c.data)
+	}
+}
+
+func TestIndexOfAnEditedFASTADoesNotFit(t *testing.T) {
+	index := []byte("a\t6\t3\t4\t5\n")
+	require.False(t, hasMismatch("a.fa.fai", index, []byte(">a\nACGT\nAC\n")))
+	for _, data := range []string{
+		">b\nACGT\nAC\n", ">a x\nACGT\nAC\n", ">a\r\nACGT\r\nAC\r\n", ">a\n", ">a\nACGT\n", ">a\nACGT\nA\n", ">a\nACGT\nACG\n", ">a\nAC\nGT\nAC\n",
+	} {
+		require.True(t, hasMismatch("a.fa.fai", index, []byte(data)), "%q", data)
+	}
+}
+
 func TestIndexFitsOnlyItsOwnData(t *testing.T) {
 	for _, tool := range []string{"samtools", "tabix"} {
 		if _, err := exec.LookPath(tool); err != nil {
