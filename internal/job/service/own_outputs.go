@@ -210,6 +210,15 @@ func (s *Service) hasInputOfWriter(ctx context.Context, resolved *resolvedSpec, 
 	if len(earlier) == 0 {
 		return false, nil
 	}
+	// A retry has the snapshot of its first job, so its own submission time says nothing about its inputs.
+	if writer.PinOwnerId != "" {
+		pinOwner, err := job.GetRecord(ctx, s.objects.Metadata, writer.PinOwnerId)
+		if err == nil {
+			writer = pinOwner
+		} else if !errors.Is(err, metadata.ErrNoSuchJob) {
+			return false, err
+		}
+	}
 	errFound, plan := errors.New("found an input of the writer"), resolved.plan
 	errLimit := errors.New("compared the limit of inputs")
 	var comparedCount atomic.Int64

@@ -67,6 +67,33 @@ func TestRunningTotalReadsALaterBatchThatEarlierGlobsMatch(t *testing.T) {
 	f.runToEnd(*spec, api.JobSucceeded)
 }
 
+func TestRetryHasTheInputsOfItsFirstJobInTheCheckOfOwnOutputs(t *testing.T) {
+	t.Parallel()
+	f := newGatedFixture(t)
+	f.putObjects(map[string]string{"in/1.txt": "\n"})
+	spec := api.JobSpec{
+		Phases: []api.Phase{reducePhase("cat; test -e "+f.gatePath, 1)}, Output: f.getURL("in/out/"), Inputs: []string{f.getURL("in/*.txt")},
+	}
+	first, _ := f.runToEnd(spec, api.JobFailed)
+	f.waitUntil("the clock has passed the submission", func() bool { return time.Now().UnixMilli() > f.getRecord(first.ID).SubmittedUnixMs })
+	f.putObjects(map[string]string{"in/2.txt": "\n"})
+	f.openGate()
+	retryID := f.retryJob(first.ID, api.Limits{})
+	f.waitForEnd(retryID, api.JobSucceeded)
+	checkSelections := func() {
+		spec.Inputs = []string{f.getURL("in/out/"), f.getURL("in/2*")}
+		_, err := f.jobs.DryRunJob(t.Context(), f.user, &spec)
+		require.NoError(t, err, "a running total")
+		spec.Inputs = []string{f.getURL("in/out/"), f.getURL("in/1*")}
+		_, err = f.jobs.DryRunJob(t.Context(), f.user, &spec)
+		require.ErrorContains(t, err, "the same commands")
+	}
+	checkSelections()
+	f.removeToTombstone(retryID)
+	f.removeToTombstone(first.ID)
+	checkSelections()
+}
+
 func TestReduceDoesNotReadTheOutputOfAQueuedRun(t *testing.T) {
 	t.Parallel()
 	f := newGatedFixture(t)
