@@ -16,6 +16,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/client"
+	"github.com/mobula-store/mobula/internal/job/table"
 )
 
 const maxAssetUploadCount = 16
@@ -68,15 +69,9 @@ func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, e
 			resolved = append(resolved, api.Asset{URL: asset})
 			continue
 		}
-		path, err := filepath.Abs(asset)
+		files, err := listLocalAsset(asset)
 		if err != nil {
 			return nil, err
-		}
-		files, err := listAssetFiles(asset, filepath.Base(path), nil)
-		if err != nil {
-			return nil, fmt.Errorf("--asset: %w", err)
-		} else if len(files) == 0 {
-			return nil, fmt.Errorf("--asset %s has no files", asset)
 		}
 		for _, file := range files {
 			warning, _ := inspectAssetText(in, file.path) // The upload reports an error.
@@ -96,6 +91,50 @@ func resolveAssets(in *invocation, assets []string, dryRun bool) ([]api.Asset, e
 		resolved = append(resolved, api.Asset{URL: stored.String()})
 	}
 	return resolved, nil
+}
+
+// listLocalAsset returns at least one file.
+func listLocalAsset(asset string) ([]*assetFile, error) {
+	path, err := filepath.Abs(asset)
+	if err != nil {
+		return nil, err
+	}
+	files, err := listAssetFiles(asset, filepath.Base(path), nil)
+	if err != nil {
+		return nil, fmt.Errorf("--asset: %w", err)
+	} else if len(files) == 0 {
+		return nil, fmt.Errorf("--asset %s has no files", asset)
+	}
+	return files, nil
+}
+
+// checkTitleInLocalScripts is the gateway's check of a sheet's title, for the local assets that a dry run does not send.
+func checkTitleInLocalScripts(spec *api.JobSpec, assets []string) error {
+	var commands, names []string
+	for _, phase := range spec.Phases {
+		commands = append(commands, phase.Command)
+	}
+	text := strings.Join(commands, "\n")
+	if isUndecided, _ := table.CheckTitle(spec.Tasks, text); !isUndecided { // The gateway reports an error.
+		return nil
+	}
+	var files []*assetFile
+	for _, asset := range slices.DeleteFunc(slices.Clone(assets), isURL) {
+		listed, err := listLocalAsset(asset)
+		if err != nil {
+			return err
+		}
+		for _, file := range listed {
+			files, names = append(files, file), append(names, file.name)
+		}
+	}
+	return table.CheckTitleInScripts(spec.Tasks, text, spec.Init, names, func(index int) (string, error) {
+		if files[index].info.Size() > table.MaxScriptSize {
+			return "", nil
+		}
+		script, err := os.ReadFile(files[index].path)
+		return string(script), err
+	})
 }
 
 // listAssetFiles returns the file at path, or those below it in the order of their names. It follows symbolic links.

@@ -52,6 +52,9 @@ func submitJob(in *invocation, flags *jobFlags, onStart func(id string) error) (
 		return err
 	}
 	if flags.dryRun {
+		if err := checkTitleInLocalScripts(spec, *flags.assets); err != nil {
+			return err
+		}
 		return printDryRun(in, spec, *flags.asJSON)
 	}
 	token := cmp.Or(flags.token, rand.Text())

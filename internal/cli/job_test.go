@@ -145,6 +145,17 @@ func TestJobCommands(t *testing.T) {
 		}
 	})
 
+	t.Run("a dry run finds a sheet's title through local scripts", func(t *testing.T) {
+		directory := writeTree(t, map[string]string{
+			"tools/run.sh": "bash tools/count.sh\n", "tools/count.sh": "echo $gene\n", "titled.csv": "Cohort\ngene\nA\n", "plain.csv": "gene\nA\nB\n",
+		})
+		arguments := []string{"job", "submit", "--asset", directory + "/tools", "--map", "bash tools/run.sh", "--tasks"}
+		const expected = "the table of tasks, line 3: the row before it, gene, may be the header below the title Cohort"
+		assert.Contains(t, requireFailure(t, exitFailure, append(arguments, directory+"/titled.csv")...), expected)
+		assert.Contains(t, requireFailure(t, exitFailure, append(arguments, directory+"/titled.csv", "--dry-run")...), expected)
+		assert.Contains(t, requireSuccess(t, append(arguments, directory+"/plain.csv", "--dry-run")...), "inputs   2")
+	})
+
 	t.Run("cancel and remove", func(t *testing.T) {
 		arguments := []string{"--map", "sleep 1000", "--token", "once", inputs}
 		id := requireSubmit(t, arguments...)

@@ -8,6 +8,7 @@
 
 **Fix.** The dry run shares the lookup. The CLI compares the names first, which also spares a refused submission its uploads.
 
-**Not changed.** A sheet's title that only a local script reveals still passes a dry run, as [the manual](../../docs/jobs.md) says. The gateway reads the scripts, so a dry run would have to upload them.
+**Second fix.** A sheet's title that only a local script reveals still passed, since the gateway reads the scripts. Uploading them would let a dry run write. So the search moved to package `table`, and the CLI runs it on the local files.
+Each side follows only its own scripts, so a chain from a stored script to a local one, or the reverse, is seen only by the submission.
 
-**Test.** `TestJobCommands`, "a dry run refuses what the submission does".
+**Tests.** `TestJobCommands`, "a dry run refuses what the submission does" and "a dry run finds a sheet's title through local scripts". Both fail with their fixes reverted, and so does that of [N1141](n1141-stale-index-outside-a-sidecar.md).
