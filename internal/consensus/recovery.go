@@ -125,6 +125,28 @@ func (s recoveryProbe) evaluateVoters(self rpc.NodeID, membership *consensuspb.M
 	}
 }
 
+// selectVoterReplies returns the probe as if the learners had not replied yet, provided that it then suffices and most voters
+// have a log of this epoch. Otherwise it returns s. A learner never campaigns, so its uncommitted entry would prevent every election.
+func (s recoveryProbe) selectVoterReplies(self rpc.NodeID, own *consensuspb.ProbeReply, desiredVoters []uint64) recoveryProbe {
+	term, _, membership := s.summarize(own)
+	selected, logCount := recoveryProbe{}, 0
+	for _, id := range rpc.ConvertIDs[rpc.NodeID](membership.Voters) {
+		reply := s[id]
+		if id == self {
+			reply = own
+		} else if reply != nil {
+			selected[id] = reply
+		}
+		if reply != nil && getLastEntry(reply) != initialEntry && GetEpoch(reply.LastTerm) == GetEpoch(term) {
+			logCount++
+		}
+	}
+	if 2*logCount <= len(membership.Voters) || selected.evaluate(self, own, desiredVoters) == probeInsufficient {
+		return s
+	}
+	return selected
+}
+
 type recovery struct {
 	isIsolated bool
 	// recoveryProbe is nil unless one is in progress.
@@ -269,6 +291,9 @@ func (r *replica) checkProbe() {
 }
 
 func (r *replica) finishProbe() {
+	if !r.isIsolated {
+		r.recoveryProbe = r.recoveryProbe.selectVoterReplies(r.self, r.buildProbeReply(), r.group.getDesiredVoters())
+	}
 	term, best, _ := r.recoveryProbe.summarize(r.buildProbeReply())
 	// The verification by an earlier probe covered only that probe's result.
 	r.isVerified = r.isConfirmedByPeers()

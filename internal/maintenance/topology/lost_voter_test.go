@@ -27,17 +27,20 @@ func TestGroupWithoutAnElectableLogIsLost(t *testing.T) {
 		replicas []*clusterpb.ReplicaReport
 		isLost   bool
 	}{
-		"no replica has a copy":                {[]*clusterpb.ReplicaReport{empty}, true},
-		"a copy ends before the promotion":     {[]*clusterpb.ReplicaReport{empty, prefix}, true},
-		"only a learner has a copy":            {[]*clusterpb.ReplicaReport{empty, newLog(10, 1, false)}, true},
-		"the only voter is silent":             {[]*clusterpb.ReplicaReport{nil, newLog(10, 1, false)}, true},
-		"a learner is ahead of a second voter": {[]*clusterpb.ReplicaReport{empty, newLog(10, 2, false), newLog(11, 2, false)}, true},
-		"a second voter has the log":           {[]*clusterpb.ReplicaReport{empty, newLog(10, 2, false), newLog(10, 2, false)}, false},
-		"the only voter has its log":           {[]*clusterpb.ReplicaReport{newLog(10, 1, true)}, false},
-		"the only voter is starting":           {[]*clusterpb.ReplicaReport{starting}, false},
-		"the disk of the only voter fails":     {[]*clusterpb.ReplicaReport{failed, newLog(10, 1, false)}, false},
-		"one of two voters is silent":          {[]*clusterpb.ReplicaReport{nil, newLog(10, 2, true), newLog(11, 2, false)}, false},
-		"a majority can elect":                 {[]*clusterpb.ReplicaReport{empty, newLog(10, 3, false), newLog(10, 3, false), newLog(11, 3, false)}, false},
+		"no replica has a copy":                  {[]*clusterpb.ReplicaReport{empty}, true},
+		"a copy ends before the promotion":       {[]*clusterpb.ReplicaReport{empty, prefix}, true},
+		"only a learner has a copy":              {[]*clusterpb.ReplicaReport{empty, newLog(10, 1, false)}, true},
+		"the only voter is silent":               {[]*clusterpb.ReplicaReport{nil, newLog(10, 1, false)}, true},
+		"a learner is ahead of a second voter":   {[]*clusterpb.ReplicaReport{empty, newLog(10, 2, false), newLog(11, 2, false)}, true},
+		"a second voter has the log":             {[]*clusterpb.ReplicaReport{empty, newLog(10, 2, false), newLog(10, 2, false)}, false},
+		"the only voter has its log":             {[]*clusterpb.ReplicaReport{newLog(10, 1, true)}, false},
+		"the only voter is starting":             {[]*clusterpb.ReplicaReport{starting}, false},
+		"the disk of the only voter fails":       {[]*clusterpb.ReplicaReport{failed, newLog(10, 1, false)}, false},
+		"one of two voters is silent":            {[]*clusterpb.ReplicaReport{nil, newLog(10, 2, true), newLog(11, 2, false)}, false},
+		"a learner is ahead of intact voters":    {[]*clusterpb.ReplicaReport{newLog(10, 3, true), newLog(10, 3, true), newLog(10, 3, true), newLog(11, 3, false)}, false},
+		"a learner is ahead, and a voter empty":  {[]*clusterpb.ReplicaReport{empty, newLog(10, 3, true), newLog(10, 3, true), newLog(11, 3, false)}, false},
+		"a learner is ahead, and most are empty": {[]*clusterpb.ReplicaReport{empty, empty, newLog(10, 3, true), newLog(11, 3, false)}, true},
+		"a majority can elect":                   {[]*clusterpb.ReplicaReport{empty, newLog(10, 3, false), newLog(10, 3, false), newLog(11, 3, false)}, false},
 	} {
 		v := View{clusterMap, map[rpc.NodeID]*clusterpb.HostReport{}}
 		for index, id := range nodes {

@@ -213,9 +213,14 @@ func (v View) hasLostElectableLog(group consensus.GroupID) bool {
 		return true
 	}
 	// Only a learner may have the log. A voter whose probe has found it votes for no other replica, and the learner does not campaign.
-	blockedCount := 0
+	// If most voters have a log of its epoch, they have the committed entries, and their next probes ignore the learner.
+	blockedCount, logCount := 0, 0
 	for _, id := range rpc.ConvertIDs[rpc.NodeID](best.Voters) {
-		switch voter := v.Reports[id].FindReplica(uint32(group)); {
+		voter := v.Reports[id].FindReplica(uint32(group))
+		if voter.GetLastIndex() > EmptyLogIndex && consensus.GetEpoch(voter.LastTerm) == consensus.GetEpoch(best.LastTerm) {
+			logCount++
+		}
+		switch {
 		case voter == nil && len(best.Voters) == 1:
 			blockedCount++
 		case voter == nil || CompareLogs(Replica{ReplicaReport: voter}, best) == 0:
@@ -224,7 +229,7 @@ func (v View) hasLostElectableLog(group consensus.GroupID) bool {
 			blockedCount++
 		}
 	}
-	return !best.NeedsSnapshot && blockedCount > 0 && 2*blockedCount >= len(best.Voters)
+	return !best.NeedsSnapshot && blockedCount > 0 && 2*blockedCount >= len(best.Voters) && 2*logCount <= len(best.Voters)
 }
 
 // CompareLogs is Raft's order of two logs.
