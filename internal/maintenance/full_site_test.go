@@ -57,13 +57,7 @@ func TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
 	f.applyChange((*topology.Administrator).DrainNode, "east-storage-1", api.ChangeRequest{})
 	f.applyChange((*topology.Administrator).RemoveNode, "east-storage-1", api.ChangeRequest{})
 	f.StopNode("east-storage-1")
-	// A copy that is made before the shards take writes is not linked, and would take the only free space.
-	f.StopNode("east-storage-2")
 	f.restoreAllGroups(directory)
-	f.waitUntil(func(c *assert.CollectT) {
-		assert.NotContains(c, strings.Join(f.readStatus().Problems, "; "), "joining replicas")
-	})
-	f.StartNode("east-storage-2")
 	f.waitUntil(func(c *assert.CollectT) {
 		for index := range 4 {
 			assert.True(c, slices.ContainsFunc(f.getBlob(fmt.Sprint(index)).Copies, func(stored *blobpb.Copy) bool {
@@ -87,4 +81,52 @@ func TestDrainCountsTheBytesOfAnEarlierDrain(t *testing.T) {
 		require.NoError(c, err)
 		assert.Contains(c, strings.Join(plan.Problems, "; "), "already leaving")
 	})
+}
+
+// No collector runs, so the later backup has the replaced copies in its garbage queue, and the earlier one names them.
+func TestRollbackDeletesNoCopyThatALaterBackupNeeds(t *testing.T) {
+	f := newFixture(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 2, Configure: func(config *node.Config) {
+		if strings.HasSuffix(config.Name, "-storage-2") {
+			config.StorageCapacityBytes = 2*largeSize + largeSize/2
+		}
+	}}, maintenance.Config{Disabled: true})
+	sites, earlier, later := []string{"east", "west"}, t.TempDir(), t.TempDir()
+	moveCopies := func(key, nodeSuffix string) {
+		for _, site := range sites {
+			target := rpc.ComputeNodeID(site + nodeSuffix)
+			f.waitUntil(func(c *assert.CollectT) {
+				_, err := maintenance.HasKeptCopies(f.ctx, f.objects, target) // The node takes note of a new epoch.
+				require.NoError(c, err)
+				record, err := f.objects.GetObject(f.ctx, f.bucket, key)
+				require.NoError(c, err)
+				index := slices.IndexFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return strings.HasPrefix(f.getNodeName(stored), site) })
+				_, err = maintenance.CopyToNode(f.ctx, f.objects, record.Blob, maintenance.NewCopy{Node: target, Replaced: record.Blob.Copies[index]})
+				assert.NoError(c, err)
+			})
+		}
+	}
+	f.runWithoutHedges(func() { f.putLargeObjects(2) })
+	_, err := f.client.BackUpMetadata(f.ctx, earlier)
+	require.NoError(t, err)
+	moveCopies("0", "-storage-2")
+	moveCopies("1", "-storage-2")
+	duplicates := f.getBlob("1").Copies
+	_, err = f.client.BackUpMetadata(f.ctx, later)
+	require.NoError(t, err)
+
+	// A pass visits the copy of "0" before that of "1", which gets a successor.
+	f.restoreAllGroups(earlier)
+	moveCopies("1", "-storage-1")
+	f.waitUntil(func(c *assert.CollectT) {
+		for _, duplicate := range duplicates {
+			assert.False(c, f.GetNode(f.getNodeName(duplicate)).Store.IsIndexed(duplicate.Id))
+		}
+	})
+	f.restoreAllGroups(later)
+	delete(f.expected, "1")
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := f.client.CollectGarbage(f.ctx)
+		assert.NoError(c, err)
+	})
+	f.checkCopies(t, oneCopyPerSite)
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mobula-store/mobula/internal/blob"
 	"github.com/mobula-store/mobula/internal/blob/blobpb"
+	"github.com/mobula-store/mobula/internal/consensus"
 	"github.com/mobula-store/mobula/internal/maintenance/maintenancepb"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
@@ -23,6 +24,44 @@ const (
 
 // ListKeptMethod returns a page of a storage node's kept copies that no record references.
 var ListKeptMethod = rpc.NewMethod[blobpb.WriteID, maintenancepb.KeptPage]("maintenance.ListKept", rpc.Data)
+
+// CheckNotKeptMethod succeeds if a storage node has received the copy after the last recovery of its shard.
+var CheckNotKeptMethod = rpc.NewMethod[blobpb.WriteID, rpc.Empty]("maintenance.CheckNotKept", rpc.Data)
+
+func (w *storageWorker) checkNotKept(ctx context.Context, _ rpc.NodeID, id *blobpb.WriteID) (*rpc.Empty, error) {
+	if id.Shard >= w.objects.Metadata.GetShardCount() {
+		return nil, rpc.Errorf(rpc.Invalid, "shard %d does not exist", id.Shard)
+	}
+	if err := w.checkShards(ctx, []*blobpb.WriteID{id}); err != nil {
+		return nil, err
+	}
+	if w.marks.isKept(id) {
+		return nil, rpc.Errorf(rpc.Conflict, "copy {%v} may precede the last recovery of its shard", id)
+	}
+	return &rpc.Empty{}, nil
+}
+
+// announceEpoch has node take note of the shard's last recovery before it receives a copy. It would otherwise keep that copy,
+// which then stays if its link fails, and frees the space of no duplicate.
+func (w *shardWorker) announceEpoch(ctx context.Context, node rpc.NodeID) error {
+	generation, _ := consensus.SplitTerm(w.getLeaderTerm(w.shardID))
+	if announced, _ := w.announcedGenerations.Load(node); generation == 0 || announced == generation {
+		return nil
+	}
+	if nonce, err := readNonce(ctx, w.objects.Member, w.shardID); err != nil {
+		return err
+	} else if nonce == 0 {
+		return rpc.Errorf(rpc.SiteUnreachable, "shard %d has no entry of its term in every data site yet", w.shardID)
+	}
+	callCtx, cancel := context.WithTimeout(ctx, object.RequestTimeout)
+	defer cancel()
+	// A failure, as on a node of format version 4, risks only space, and must not stop the repair.
+	_, _ = CheckNotKeptMethod.Call(callCtx, w.objects.Member.GetTransport(), node, &blobpb.WriteID{Shard: w.shardID})
+	if ctx.Err() == nil {
+		w.announcedGenerations.Store(node, generation)
+	}
+	return ctx.Err()
+}
 
 // listKeptBlobs starts after the copy with ID after, in order of shard, writer and sequence.
 func (w *storageWorker) listKeptBlobs(ctx context.Context, _ rpc.NodeID, after *blobpb.WriteID) (*maintenancepb.KeptPage, error) {

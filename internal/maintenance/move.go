@@ -32,7 +32,7 @@ func countRequiredCopies(clusterMap *cluster.Map, record *metadatapb.BlobRecord)
 // convergeBlob executes steps until the blob has its placement. A blob that changes meanwhile is left to the next scan.
 // A site that cannot take a copy does not keep the other from getting its own.
 // With keepsSurplus, it ends before the first step that adds no copy.
-func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, keepsSurplus bool) error {
+func (w *shardWorker) convergeBlob(ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, keepsSurplus bool) error {
 	stored := record.Blob
 	var failedSites []string
 	var failure error
@@ -44,9 +44,9 @@ func (s *Service) convergeBlob(ctx context.Context, t topology, copiesPerSite in
 		var added *blobpb.Copy
 		var err error
 		if next.addSite == "" {
-			err = s.removeSurplusCopy(ctx, t, copiesPerSite, record, next)
+			err = w.removeSurplusCopy(ctx, t, copiesPerSite, record, next)
 		} else {
-			added, err = s.addCopyInSite(ctx, t, copiesPerSite, record, next)
+			added, err = w.addCopyInSite(ctx, t, copiesPerSite, record, next, w.announceEpoch)
 		}
 		if err != nil {
 			failure = ignoreChangedBlob(fmt.Errorf("key %q of bucket %d: %w", record.Key, record.BucketId, err))
@@ -72,8 +72,10 @@ func listNodes(copies []*blobpb.Copy) []rpc.NodeID {
 }
 
 // addCopyInSite chooses among the partners of the kept copies' nodes, so a lost node's copies spread over many.
+// prepareTarget, unless nil, precedes the copy to the chosen node.
 func (s *Service) addCopyInSite(
 	ctx context.Context, t topology, copiesPerSite int, record *metadatapb.BlobRecord, next step,
+	prepareTarget func(context.Context, rpc.NodeID) error,
 ) (added *blobpb.Copy, err error) {
 	member, stored := s.objects.Member, record.Blob
 	isExtraCopy := member.GetMap().IsExtraCopy(record.BucketId, len(next.kept))
@@ -92,6 +94,11 @@ func (s *Service) addCopyInSite(
 	}
 	if len(nodes) == 0 {
 		return nil, rpc.Errorf(rpc.Stale, "data sites are no longer %v", t.dataSites)
+	}
+	if prepareTarget != nil {
+		if err := prepareTarget(ctx, nodes[0]); err != nil {
+			return nil, err
+		}
 	}
 	// Heartbeats lag, so the node checks its space again.
 	var minFreeBytes int64

@@ -258,6 +258,6 @@ func (w *storageWorker) restoreCopy(ctx context.Context, record *metadatapb.Blob
 			next.kept = append(next.kept, other)
 		}
 	}
-	_, err = w.addCopyInSite(ctx, t, len(record.Blob.Copies), record, next)
+	_, err = w.addCopyInSite(ctx, t, len(record.Blob.Copies), record, next, nil)
 	return ignoreChangedBlob(err)
 }

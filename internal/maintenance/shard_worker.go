@@ -3,6 +3,7 @@ package maintenance
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,6 +39,9 @@ type shardWorker struct {
 	// catchUp is the audit's last pass that only adds copies, and siteScanBlocker is SiteScan.Blocker.
 	catchUp         atomic.Pointer[catchUpPass]
 	siteScanBlocker atomic.Pointer[string]
+
+	// announcedGenerations maps an rpc.NodeID to the generation of its last announceEpoch.
+	announcedGenerations sync.Map
 
 	// fencedScan belongs to scanJoiningSite, which has fenced the shard under its return and generation.
 	fencedScan *maintenancepb.SiteScan

@@ -74,6 +74,7 @@ func (s *Service) startStorageWorker(store *blob.Store) {
 		return w.sweepStore(ctx, request.DeleteKept)
 	})
 	ListKeptMethod.Handle(member.GetTransport(), w.listKeptBlobs)
+	CheckNotKeptMethod.Handle(member.GetTransport(), w.checkNotKept)
 	deleteGarbageMethod.Handle(member.GetTransport(), w.deleteGarbage)
 	if !s.config.Disabled {
 		store.TakeNewCopies() // The first reconciliation covers the earlier ones.

@@ -11,7 +11,7 @@ A listing of kept copies now asks the shards only about those, and not about eve
 
 **What failed.** The first version ran only while a salvage was pending. In the tester's script the salvage ended at once, and the site still filled.
 
-**Limit.** Repair needs room for one object. A copy that it makes while the rollback still refuses its link takes such room until `gc --delete-kept`.
+**Limit.** Repair needs room for one object. [N1181](n1181-deleted-duplicate-of-a-later-backup.md) narrowed the rule, and ended the copies that were kept because the rollback refused their link.
 Deleting one of two kept copies was rejected: one of them may be about to be linked, and two passes could then delete both.
 
 **Test.** `TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds`. The tester's script ends with a healthy cluster.

@@ -55,7 +55,7 @@ func (c *shardChecker) deleteDuplicateCopies(ctx context.Context, nodes []rpc.No
 }
 
 // isDuplicate reports whether kept is a copy of a current version whose record names another copy in the same site,
-// and that one has been read in full.
+// and that one is later than the restore and has been read in full. An earlier one may be in the garbage queue of a backup that names kept.
 func (c *shardChecker) isDuplicate(ctx context.Context, kept *blobpb.Blob, label *blobpb.Label) bool {
 	clusterMap := c.objects.Member.GetMap()
 	bucket := clusterMap.GetBucket(label.Bucket)
@@ -69,6 +69,9 @@ func (c *shardChecker) isDuplicate(ctx context.Context, kept *blobpb.Blob, label
 	}
 	named := findCopyInSite(clusterMap, current.Blob, clusterMap.GetNode(rpc.NodeID(kept.Copies[0].Node)).GetSite())
 	if named == nil || !clusterMap.AcceptsCopies(rpc.NodeID(named.Node)) {
+		return false
+	}
+	if _, err := maintenance.CheckNotKeptMethod.Call(ctx, c.objects.Member.GetTransport(), rpc.NodeID(named.Node), named.Id); err != nil {
 		return false
 	}
 	results, err := c.objects.Blobs.CheckCopies(ctx, rpc.NodeID(named.Node), []*blobpb.WriteID{named.Id}, true)

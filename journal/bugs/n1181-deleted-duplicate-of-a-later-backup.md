@@ -1,0 +1,24 @@
+# N1181: the deletion of duplicates lost the copies of a later backup
+
+**Found by** a model tester's reading of the fix of [N1057](n1057-rollback-filled-a-site.md), and reproduced in a cluster of one process.
+
+**Symptom.** An object's copies moved between two backups, and the old ones had not been collected, as when their nodes are down. A rollback to the earlier backup deleted the new copies on nearly full nodes, as duplicates of the old ones.
+A rollback to the later backup then named the deleted copies, and its garbage queue deleted the old ones. No copy was left.
+
+**Cause.** The rule assumed that the surviving copy can be linked again by its label after any restore. That holds unless the restored queue has it.
+
+**Fix.** A duplicate goes only in favor of a copy that its node has received since the last recovery, and so has not kept. Only a backup of this epoch can queue that one, and it then names a successor.
+This also keeps two passes on both sides of a restore from deleting each other's survivor.
+
+That alone could have brought N1057 back, because a node also keeps the copies that arrive before it has noticed the new epoch. So a shard's leader now waits until its term is in both sites, and tells each target of the epoch before its first repair.
+That also ends a limit of N1057: a copy that could not be linked yet was kept, and took the last free space. Its test had to stop a node to avoid that, and failed once in 47 runs with no copy linked; that run had no log.
+
+| Rejected by reasoning | Why |
+| --- | --- |
+| Delete only copies that the shard calls unreferenceable | The copy in question can be one |
+| A restore drops its garbage queue | Salvage would return objects that were deleted before the backup |
+| Collect no garbage until the restore's check has ended | One unreadable object would stop all collection |
+
+**Cost.** One call for each duplicate, and one for each shard and target after a restore. A duplicate whose partner is on a node of version 4, or precedes the last recovery or power loss, stays until `gc --delete-kept`.
+
+**Tests.** `TestRollbackDeletesNoCopyThatALaterBackupNeeds`. `TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds` no longer stops the node, and passed 20 of 20 runs.
