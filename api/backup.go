@@ -22,6 +22,8 @@ type BackupGroup struct {
 	Node string `json:"node"`
 	// StagedWrites is opaque. A restore needs it to decide the writes that were in progress.
 	StagedWrites []byte `json:"staged_writes,omitempty"`
+	// ReplacedTerm is set in the uploads of a rollback. It is the group's highest term when the plan was made.
+	ReplacedTerm uint64 `json:"replaced_term,omitempty"`
 }
 
 // The values of BackupStatus.State.

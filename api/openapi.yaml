@@ -1464,6 +1464,7 @@ components:
         index: {type: integer}
         node: {type: string}
         staged_writes: {type: string, format: byte, description: Opaque. A restore needs it.}
+        replaced_term: {type: integer, description: "Only in the uploads of a rollback. Return it unchanged, so that a resend is recognized."}
     BackupChunk:
       type: object
       properties:

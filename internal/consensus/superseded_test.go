@@ -12,7 +12,6 @@ import (
 
 	"github.com/mobula-store/mobula/internal/consensus/consensuspb"
 	"github.com/mobula-store/mobula/internal/rpc"
-	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 func (c *testCluster) inspectGroup(name string) Inspection {
@@ -166,18 +165,6 @@ func (c *testCluster) rollBack(name string, previousVoters ...string) {
 	request := &consensuspb.InstallRequest{Group: uint32(testGroup), BackupId: backupID, PreviousVoters: rpc.ConvertIDs[uint64](computeIDs(previousVoters))}
 	_, err := node.host.installBackup(c.t.Context(), 0, request)
 	require.NoError(c.t, err)
-}
-
-// A node of version 4 ignores the previous voters of the request, so this one names none.
-func TestKnownBugRollbackOnVersion4LeadsInAnIsolatedSite(t *testing.T) {
-	c := startTestCluster(t, fiveVoters, false)
-	c.write("east-1", "key", AllSites)
-	c.isolateSite("east")
-	c.suspend("east-1")
-	c.rollBack("east-1")
-	c.resetReplica("east-1")
-	confirmedCount := c.write("west-1", "key", Majority)
-	testenv.ExpectBug(t, "N1170", checkCount(c.read("east-1", "key"), confirmedCount))
 }
 
 func TestStateBeforeARollbackIsNotReported(t *testing.T) {

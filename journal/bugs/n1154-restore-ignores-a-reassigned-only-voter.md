@@ -15,4 +15,5 @@ Reassigning nothing without a leader was not tried: it changes the controller's 
 **Test.** `TestSilentUnassignedNodeMayHoldALostGroup`.
 
 **What failed.** The first version also applied while the control group was lost. The gateway then has only an old map, which listed removed nodes, so `TestRestoreAfterMostInitialMetadataNodesWereReplaced` was refused.
-In that state only the assigned nodes count, as before. So a shard's reassigned only voter is still overlooked if the control group is lost after the reassignment.
+The second version left that state out, and so overlooked a shard's reassigned only voter if the control group was lost afterwards.
+The nodes now come from the latest topology, which every node saves. The gateway's view merges that into an old map, and only the merge had the removed nodes.

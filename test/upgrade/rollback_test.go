@@ -88,7 +88,24 @@ func TestInterruptedRollbackStopsTheWritesOfVersion4Replicas(t *testing.T) {
 	c.SetBinary(harness.Binary)
 	require.NoError(t, c.Start(ctx, gateways...))
 	require.NoError(t, c.WaitUntilReady(ctx))
-	c.SetBinary(getReleaseBinary(t, previousRelease))
+	refused, err := c.East.RestoreBackup(ctx, directory, api.ChangeRequest{Apply: true, AcceptDataLoss: true})
+	require.NoError(t, err)
+	require.False(t, refused.Applied)
+	require.Contains(t, strings.Join(refused.Problems, "; "), "runs version 4")
+
+	// At most two of each group's five replicas are upgraded.
+	for _, node := range c.Status.Nodes {
+		if node.HasRole("metadata") && node.Site == east {
+			require.NoError(t, c.Stop(ctx, node.Name))
+			require.NoError(t, c.Start(ctx, node.Name))
+			require.NoError(t, c.WaitUntilReady(ctx))
+		}
+	}
+	harness.WaitUntil(t, func(t *assert.CollectT) {
+		status, err := c.East.GetClusterStatus(ctx)
+		require.NoError(t, err)
+		assert.Equal(t, api.HealthHealthy, status.Health, "%q", status.Problems)
+	})
 
 	target := interruptRollback(t, c, directory)
 	putCtx, cancel := context.WithTimeout(ctx, suspensionTimeout+10*time.Second)

@@ -17,14 +17,19 @@ import (
 	"github.com/mobula-store/mobula/internal/wait"
 )
 
-// needsHalt follows the fences. It counts a silent node as one of version 4.
+// hasVersion4 also holds for a silent node.
+func (r *restoration) hasVersion4(node rpc.NodeID) bool {
+	return r.Reports[node].GetHighestActiveVersion() == 0
+}
+
+// needsHalt follows the fences.
 func (r *restoration) needsHalt(group consensus.GroupID) bool {
 	if !r.isRollback || format.GetActive() >= format.Version5 ||
 		!slices.ContainsFunc(r.fence.fencedShards, func(shardID uint32) bool { return cluster.GetShardGroup(shardID) == group }) {
 		return false
 	}
 	replicas := r.GetReplicas(group)
-	earlier := slices.DeleteFunc(slices.Clone(replicas), func(id rpc.NodeID) bool { return r.Reports[id].GetHighestActiveVersion() != 0 })
+	earlier := slices.DeleteFunc(slices.Clone(replicas), func(id rpc.NodeID) bool { return !r.hasVersion4(id) })
 	return 2*len(earlier) > len(replicas)
 }
 

@@ -32,14 +32,24 @@ const (
 // chooseRestoreSource returns the most current replica that has a database, which may be empty.
 func chooseRestoreSource(v topology.View, group consensus.GroupID) (source topology.Replica, highestTerm uint64, err error) {
 	replicas := v.ListReplicas(group)
-	for _, replica := range replicas {
-		highestTerm = max(highestTerm, replica.Term, replica.MarkTerm)
-	}
 	lacksDatabase := func(replica topology.Replica) bool { return replica.Failure != "" || replica.NeedsSnapshot }
 	if replicas = slices.DeleteFunc(replicas, lacksDatabase); len(replicas) == 0 {
 		return source, 0, rpc.Errorf(rpc.NotReady, "no replica of %s with a database answers", topology.FormatGroup(group))
 	}
-	return slices.MaxFunc(replicas, topology.CompareLogs), highestTerm, nil
+	return slices.MaxFunc(replicas, topology.CompareLogs), findHighestTerm(v, group), nil
+}
+
+func findHighestTerm(v topology.View, group consensus.GroupID) (term uint64) {
+	for _, replica := range v.ListReplicas(group) {
+		term = max(term, replica.Term, replica.MarkTerm)
+	}
+	return term
+}
+
+func hasLaterGeneration(term, previousTerm uint64) bool {
+	generation, _ := consensus.SplitTerm(term)
+	previousGeneration, _ := consensus.SplitTerm(previousTerm)
+	return generation > previousGeneration
 }
 
 // IsControlGroupLost reports whether the current cluster map has been lost from every replica, and with it the
@@ -88,6 +98,9 @@ func (s *Service) RestoreBackup(ctx context.Context, request *api.RestoreRequest
 			return rpc.Errorf(rpc.Conflict,
 				"the groups that need the backup have changed since the plan was made; repeat the restore")
 		}
+		if r.isRollback && slices.ContainsFunc(request.Uploads, r.isReplaced) {
+			return s.confirmRollback(ctx, r, request)
+		}
 		// A failed installation would leave the other groups restored.
 		for _, upload := range request.Uploads {
 			replica := r.Reports[rpc.ComputeNodeID(upload.Node)].FindReplica(upload.Group)
@@ -95,6 +108,9 @@ func (s *Service) RestoreBackup(ctx context.Context, request *api.RestoreRequest
 				return rpc.Errorf(rpc.Conflict,
 					"node %s has received the backup of %s, and no longer runs that replica; repeat the restore",
 					upload.Node, topology.FormatGroup(consensus.GroupID(upload.Group)))
+			}
+			if err := r.checkUploadTarget(upload); err != nil {
+				return err
 			}
 		}
 		r.uploads = request.Uploads
@@ -154,21 +170,27 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 		topology.AppendFormatted(&plan.Problems,
 			"this gateway does not know the current location of the replicas yet; repeat the restore")
 	}
-	isRollback := backup != nil && request.AcceptDataLoss
+	isRollback, metadataNodes := backup != nil && request.AcceptDataLoss, s.member.GetTopology().ListNodes(clusterpb.Role_ROLE_METADATA)
 	r.isRollback = isRollback
 	var silentHosts []string
 	for _, group := range v.ListGroups() {
 		if _, isLost := v.DescribeStop(group); !isLost && !isRollback {
 			continue
 		}
-		r.groups, silentHosts = append(r.groups, group), append(silentHosts, listPossibleHolders(v, group)...)
-		switch source, _, err := chooseRestoreSource(v, group); {
+		r.groups, silentHosts = append(r.groups, group), append(silentHosts, listPossibleHolders(v, metadataNodes, group)...)
+		switch source, highestTerm, err := chooseRestoreSource(v, group); {
 		case err != nil:
 			topology.AppendFormatted(&plan.Problems, "%v", err)
 		case isRollback || backup != nil && isBehindBackup(source, backup.Groups[group]):
 			upload := backup.Groups[group]
 			upload.StagedWrites = nil
-			upload.Node = v.GetName(chooseUploadTarget(v, group, source.Node))
+			upload.Node = v.GetName(r.chooseUploadTarget(group, source.Node))
+			if isRollback {
+				upload.ReplacedTerm = highestTerm
+			}
+			if err := r.checkUploadTarget(upload); err != nil {
+				topology.AppendFormatted(&plan.Problems, "%v", err)
+			}
 			r.uploads = append(r.uploads, upload)
 			topology.AppendFormatted(&plan.Actions, "continue %s from the backup of %s (index %d)", topology.FormatGroup(group),
 				backup.Time.Format(time.RFC3339), upload.Index)
@@ -229,16 +251,14 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 
 // listPossibleHolders names the silent nodes that may have the current log of group. For a lost group those include
 // the unassigned ones of the data sites, because the replica of a dead only voter is reassigned although no other has copied it.
-// A lost control group reassigns nothing, and the map that stands in for it may list nodes that were removed long ago.
-func listPossibleHolders(v topology.View, group consensus.GroupID) []string {
+// metadataNodes are those of the latest topology. Without a control group, v may also list nodes that were removed long ago.
+func listPossibleHolders(v topology.View, metadataNodes []*clusterpb.Node, group consensus.GroupID) []string {
 	names := v.ListSilentHosts(group)
-	_, isControlLost := v.DescribeStop(cluster.ControlGroup)
-	if _, isLost := v.DescribeStop(group); !isLost || isControlLost {
+	if _, isLost := v.DescribeStop(group); !isLost {
 		return names
 	}
-	for _, node := range v.ListNodes(clusterpb.Role_ROLE_METADATA) {
-		if v.Reports[rpc.NodeID(node.Id)] == nil && node.State != clusterpb.NodeState_NODE_STATE_REMOVED &&
-			slices.Contains(v.GetDataSites(), node.Site) && !slices.Contains(names, node.Name) {
+	for _, node := range metadataNodes {
+		if v.Reports[rpc.NodeID(node.Id)] == nil && slices.Contains(v.GetDataSites(), node.Site) && !slices.Contains(names, node.Name) {
 			names = append(names, node.Name)
 		}
 	}
@@ -253,23 +273,39 @@ func isBehindBackup(replica topology.Replica, saved api.BackupGroup) bool {
 	return cmp.Or(cmp.Compare(generation, savedGeneration), cmp.Compare(replica.LastIndex, saved.Index)) < 0
 }
 
-// chooseUploadTarget spreads the groups over the running replicas of the data sites. It avoids those that a move is
-// about to delete.
-func chooseUploadTarget(v topology.View, group consensus.GroupID, fallback rpc.NodeID) rpc.NodeID {
-	replicas := slices.DeleteFunc(v.ListReplicas(group), func(replica topology.Replica) bool {
-		return replica.Failure != "" || !slices.Contains(v.GetDataSites(), v.GetNode(replica.Node).GetSite())
+// chooseUploadTarget spreads the groups over the running replicas of the data sites. It avoids those that cannot
+// install the backup, and then those that a move is about to delete.
+func (r *restoration) chooseUploadTarget(group consensus.GroupID, fallback rpc.NodeID) rpc.NodeID {
+	replicas := slices.DeleteFunc(r.ListReplicas(group), func(replica topology.Replica) bool {
+		return replica.Failure != "" || !slices.Contains(r.GetDataSites(), r.GetNode(replica.Node).GetSite())
 	})
 	if len(replicas) == 0 {
 		return fallback
 	}
+	cannotInstall := func(replica topology.Replica) bool { return !r.canInstall(replica.Node) }
 	isLeaving := func(replica topology.Replica) bool {
-		return !slices.Contains(v.GetReplicas(group), replica.Node) ||
-			v.GetNode(replica.Node).GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE
+		return !slices.Contains(r.GetReplicas(group), replica.Node) ||
+			r.GetNode(replica.Node).GetState() != clusterpb.NodeState_NODE_STATE_ACTIVE
 	}
-	if remaining := slices.DeleteFunc(slices.Clone(replicas), isLeaving); len(remaining) > 0 {
-		replicas = remaining
+	for _, isAvoided := range []func(topology.Replica) bool{cannotInstall, isLeaving} {
+		if remaining := slices.DeleteFunc(slices.Clone(replicas), isAvoided); len(remaining) > 0 {
+			replicas = remaining
+		}
 	}
 	return replicas[int(group)%len(replicas)].Node
+}
+
+// canInstall is false in a rollback for a node of format version 4, which would lead without the previous voters.
+func (r *restoration) canInstall(node rpc.NodeID) bool {
+	return !r.isRollback || !r.hasVersion4(node)
+}
+
+func (r *restoration) checkUploadTarget(upload api.BackupGroup) error {
+	if r.canInstall(rpc.ComputeNodeID(upload.Node)) {
+		return nil
+	}
+	return rpc.Errorf(rpc.Conflict, "node %s would install the backup of %s, and runs version 4, which could serve it in a site that is cut off; "+
+		"upgrade the metadata nodes, and repeat the rollback", upload.Node, topology.FormatGroup(consensus.GroupID(upload.Group)))
 }
 
 // buildInstallRequest takes a backup whose ID is valid. A shard's amendment is the argument of shard.PrepareBackup.
@@ -345,6 +381,9 @@ func (s *Service) suspendGroups(ctx context.Context, r *restoration, backup *api
 	}
 	s.endJobsOfOtherShards(ctx, r)
 	v = topology.ReadView(ctx, s.member, r.Map, slices.DeleteFunc(slices.Clone(r.groups), r.needsHalt))
+	if err := r.checkSuspendedView(v, backup); err != nil {
+		return v, nil, err
+	}
 	if knownMap = s.member.CollectKnownMap(ctx); r.isRollback {
 		err = r.fence.checkCoverage(v, knownMap, backup)
 	}
@@ -384,6 +423,7 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 		// The control group has no fence, so the shards keep theirs until it has been replaced for good.
 		err = s.replaceGroups(ctx, r, v, groups[:1], backup, amendment)
 		if rpc.GetCode(err) == rpc.Conflict { // The node has not received the backup, so this attempt has changed no group.
+			err = rpc.Errorf(rpc.Conflict, "%v, unless an earlier attempt of this request has installed it: a repetition undoes the writes since then", err)
 			return errors.Join(err, s.removeLockFence(ctx, r.fence.id, r.fence.sentShards...))
 		}
 		groups = groups[1:]
@@ -431,16 +471,21 @@ func (r *restoration) needsAnnouncement(group consensus.GroupID) bool {
 }
 
 // listPreviousVoters returns consensuspb.InstallRequest.PreviousVoters. It is empty for a group without a leader
-// whose silent replicas the operator has declared lost.
-func (r *restoration) listPreviousVoters(group consensus.GroupID) []uint64 {
-	switch leader := r.FindLeader(group); {
-	case !r.isRollback || leader == nil && len(r.ListSilentHosts(group)) > 0:
+// whose silent replicas the operator has declared lost. The membership may have changed between the plan and suspended.
+func (r *restoration) listPreviousVoters(suspended topology.View, group consensus.GroupID) []uint64 {
+	latest := cmp.Or(r.FindLeader(group), suspended.FindLeader(group))
+	switch {
+	case !r.isRollback || latest == nil && len(r.ListSilentHosts(group)) > 0:
 		return nil
-	case leader == nil:
+	case latest == nil:
 		return rpc.ConvertIDs[uint64](r.GetReplicas(group))
-	default:
-		return rpc.ConvertIDs[uint64](leader.Voters)
 	}
+	for _, replica := range suspended.ListReplicas(group) {
+		if consensus.GetEpoch(replica.Term) == consensus.GetEpoch(latest.Term) && replica.AppliedIndex > latest.AppliedIndex {
+			latest = replica.ReplicaReport
+		}
+	}
+	return rpc.ConvertIDs[uint64](latest.Voters)
 }
 
 // replaceGroups starts a new epoch in each of groups, which v has suspended.
@@ -483,7 +528,7 @@ func (s *Service) replaceGroups(ctx context.Context, r *restoration, v topology.
 			if err != nil {
 				return err
 			}
-			request.HighestTerm, request.PreviousVoters = highestTerm, r.listPreviousVoters(group)
+			request.HighestTerm, request.PreviousVoters = highestTerm, r.listPreviousVoters(v, group)
 			_, err = consensus.InstallBackupMethod.Call(ctx, s.member.GetTransport(), target, request)
 			return err
 		})
@@ -491,7 +536,7 @@ func (s *Service) replaceGroups(ctx context.Context, r *restoration, v topology.
 	if err := promotions.Wait(); err != nil {
 		return err
 	}
-	return s.waitForNewEpochs(ctx, v, groups)
+	return s.waitForNewEpochs(ctx, v.Map, groups, func(group consensus.GroupID) uint64 { return findHighestTerm(v, group) })
 }
 
 // listStoppedGroups names the groups, other than restored, that do not serve.
@@ -509,18 +554,16 @@ func (s *Service) listStoppedGroups(ctx context.Context, restored []consensus.Gr
 	return names
 }
 
-// waitForNewEpochs returns once each group has a leader in a later generation than in previous. A second replica must
+// waitForNewEpochs returns once each group has a leader in a later generation than its previous term. A second replica must
 // know of it, if one answers, because the others would otherwise resume after a crash of that leader.
-func (s *Service) waitForNewEpochs(ctx context.Context, previous topology.View, groups []consensus.GroupID) error {
+func (s *Service) waitForNewEpochs(ctx context.Context, clusterMap *cluster.Map, groups []consensus.GroupID,
+	getPreviousTerm func(consensus.GroupID) uint64,
+) error {
 	for {
-		v := topology.ReadView(ctx, s.member, previous.Map, nil)
+		v := topology.ReadView(ctx, s.member, clusterMap, nil)
 		index := slices.IndexFunc(groups, func(group consensus.GroupID) bool {
-			_, highestTerm, _ := chooseRestoreSource(previous, group) // The promotion has checked the error.
-			previousGeneration, _ := consensus.SplitTerm(highestTerm)
-			isEarlier := func(replica topology.Replica) bool {
-				generation, _ := consensus.SplitTerm(replica.Term)
-				return generation <= previousGeneration
-			}
+			previousTerm := getPreviousTerm(group)
+			isEarlier := func(replica topology.Replica) bool { return !hasLaterGeneration(replica.Term, previousTerm) }
 			leader, replicas := v.FindLeader(group), v.ListReplicas(group)
 			requiredCount := min(len(replicas), 2)
 			return leader == nil || isEarlier(topology.Replica{ReplicaReport: leader}) || len(slices.DeleteFunc(replicas, isEarlier)) < requiredCount

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mobula-store/mobula/internal/cluster"
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/cluster/clustertest"
 	"github.com/mobula-store/mobula/internal/maintenance/topology"
@@ -55,7 +56,7 @@ func TestBackupIsUploadedToAnAssignedReplica(t *testing.T) {
 	}
 	for _, group := range v.ListGroups() {
 		require.Less(t, len(v.GetReplicas(group)), len(v.Reports))
-		require.True(t, slices.Contains(v.GetReplicas(group), chooseUploadTarget(v, group, 0)), topology.FormatGroup(group))
+		require.True(t, slices.Contains(v.GetReplicas(group), (&restoration{View: v}).chooseUploadTarget(group, 0)), topology.FormatGroup(group))
 	}
 }
 
@@ -74,7 +75,26 @@ func TestSilentUnassignedNodeMayHoldALostGroup(t *testing.T) {
 		v.Reports[id] = &clusterpb.HostReport{Replicas: []*clusterpb.ReplicaReport{replica}}
 	}
 	require.Empty(t, v.ListSilentHosts(group))
-	require.Equal(t, []string{"east-metadata-2"}, listPossibleHolders(v, group))
+	metadataNodes := v.ListNodes(clusterpb.Role_ROLE_METADATA)
+	require.Equal(t, []string{"east-metadata-2"}, listPossibleHolders(v, metadataNodes, group))
+	for _, report := range v.Reports {
+		report.Replicas = append(report.Replicas, &clusterpb.ReplicaReport{Group: uint32(cluster.ControlGroup), HaltReason: "a node has a mark"})
+	}
+	require.Equal(t, []string{"east-metadata-2"}, listPossibleHolders(v, metadataNodes, group), "the control group is lost too")
 	replica.LastTerm, replica.LastIndex, replica.Leader = restoredTerm, 100, uint32(replicas[0])
-	require.Empty(t, listPossibleHolders(v, group))
+	require.Empty(t, listPossibleHolders(v, metadataNodes, group))
+}
+
+// A site is added between the plan and the suspension, at which the leader has stepped down.
+func TestPreviousVotersAreThoseOfTheSuspension(t *testing.T) {
+	const group, term = 1, 5
+	buildView := func(replica *clusterpb.ReplicaReport) topology.View {
+		return topology.View{Reports: map[rpc.NodeID]*clusterpb.HostReport{1: {Replicas: []*clusterpb.ReplicaReport{replica}}}}
+	}
+	planned := buildView(&clusterpb.ReplicaReport{Group: group, Term: term, Leader: 1, AppliedIndex: 10, Voters: []uint32{1, 2, 3}})
+	suspended := buildView(&clusterpb.ReplicaReport{Group: group, Term: term, AppliedIndex: 20, Voters: []uint32{1, 2, 3, 4, 5}})
+	r := &restoration{View: planned, isRollback: true}
+	require.Equal(t, []uint64{1, 2, 3, 4, 5}, r.listPreviousVoters(suspended, group))
+	emptied := buildView(&clusterpb.ReplicaReport{Group: group, Term: term, AppliedIndex: 1, Voters: []uint32{7, 8, 9}})
+	require.Equal(t, []uint64{1, 2, 3}, r.listPreviousVoters(emptied, group))
 }
