@@ -81,7 +81,7 @@ func ReadReachedTime(ctx context.Context, member *cluster.Member, shardID uint32
 func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (clockReading, error) {
 	ctx, cancel := context.WithTimeout(ctx, clockTimeout)
 	defer cancel()
-	replicas, startTime := member.GetMap().GetReplicas(cluster.GetShardGroup(shardID)), time.Now()
+	replicas, startTime := member.GetMap().GetReplicas(cluster.GetShardGroup(shardID)), wait.ReadBootClock()
 	// Each replica's clock was between these at startTime.
 	var earliest, latest, agreedTimes []time.Time
 	var mutex sync.Mutex
@@ -89,7 +89,7 @@ func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (cl
 	for _, replica := range replicas {
 		calls.Go(func() {
 			if clock, err := getClockMethod.Call(ctx, member.GetTransport(), replica, &rpc.Empty{}); err == nil {
-				reading, roundTrip := time.UnixMilli(clock.UnixMs), time.Since(startTime)
+				reading, roundTrip := time.UnixMilli(clock.UnixMs), wait.ReadBootClock()-startTime
 				mutex.Lock()
 				defer mutex.Unlock()
 				earliest, latest = append(earliest, reading.Add(-roundTrip)), append(latest, reading)
@@ -108,7 +108,7 @@ func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (cl
 	if len(latest) <= len(replicas)/2 {
 		return clockReading{}, rpc.Errorf(rpc.NotReady, "%d of the %d replicas of shard %d reported their time, expected a majority", len(latest), len(replicas), shardID)
 	}
-	lower, upper, elapsed := computeClockBounds(earliest, len(replicas)), computeClockBounds(latest, len(replicas)), time.Since(startTime)
+	lower, upper, elapsed := computeClockBounds(earliest, len(replicas)), computeClockBounds(latest, len(replicas)), wait.ReadBootClock()-startTime
 	for index := range agreedTimes {
 		agreedTimes[index] = agreedTimes[index].Add(elapsed)
 	}
@@ -125,7 +125,7 @@ func FollowClocks(ctx context.Context, member *cluster.Member, logger *slog.Logg
 			wait.Pause(ctx, clockRetryInterval)
 			continue
 		}
-		wallclock.SetBounds(time.Now(), clocks.notAhead, clocks.upperLimit, clocks.agreedTimes...)
+		wallclock.SetBounds(wait.ReadBootClock(), clocks.notAhead, clocks.upperLimit, clocks.agreedTimes...)
 		if offset := time.Since(wallclock.Now()); offset.Abs() > time.Second {
 			warnings.Do(func() { logger.Warn("the local clock differs from those of most metadata nodes", "offset", offset) })
 		}

@@ -19,6 +19,7 @@ import (
 	"github.com/mobula-store/mobula/internal/node"
 	"github.com/mobula-store/mobula/internal/node/nodetest"
 	"github.com/mobula-store/mobula/internal/object"
+	"github.com/mobula-store/mobula/internal/wait"
 	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
@@ -56,7 +57,7 @@ func TestGatewayWithASlowClockDatesVersionsByTheReplicas(t *testing.T) {
 func TestGatewayDatesNoWriteBeforeItsFirstReading(t *testing.T) {
 	const offset = 10 * time.Minute
 	now := time.Now()
-	wallclock.SetBounds(now, now, now)
+	wallclock.SetBounds(wait.ReadBootClock(), now, now)
 	running := nodetest.New(t, nodetest.Options{ShardCount: 1, Configure: func(config *node.Config) {
 		config.Maintenance.GetTime = func() time.Time { return time.Now().Add(offset) }
 	}})
@@ -118,7 +119,7 @@ func TestMaintenanceAndBackupAreDatedByTheCorrectedClock(t *testing.T) {
 	require.NoError(t, err)
 	defer east.Close()
 	now := time.Now()
-	wallclock.SetBounds(now, now.Add(offset), now.Add(offset))
+	wallclock.SetBounds(wait.ReadBootClock(), now.Add(offset), now.Add(offset))
 
 	backup, err := east.BackUpMetadata(t.Context(), t.TempDir())
 	require.NoError(t, err)
@@ -133,6 +134,6 @@ func TestMaintenanceAndBackupAreDatedByTheCorrectedClock(t *testing.T) {
 	require.Len(t, ids, 1)
 	require.WithinDuration(t, now.Add(offset+time.Hour), time.UnixMilli(member.GetMap().GetNode(ids[0]).MaintenanceUntilUnixMs), offset/2)
 
-	wallclock.SetBounds(now, now.Add(2*time.Hour), now.Add(2*time.Hour))
+	wallclock.SetBounds(wait.ReadBootClock(), now.Add(2*time.Hour), now.Add(2*time.Hour))
 	require.Eventually(t, func() bool { return len(member.GetMap().ListNodesInMaintenance()) == 0 }, clustertest.Timeout, 50*time.Millisecond)
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -15,9 +17,12 @@ const (
 	maxSpread = time.Second
 )
 
-// bounds enclosed the right time at measuredAt, which has a monotonic reading.
+// bounds enclosed the right time at measuredAt, a reading of wait.ReadBootClock. Go's monotonic clock stops in a suspend.
 type bounds struct {
-	measuredAt, earliest, latest time.Time
+	measuredAt       time.Duration
+	earliest, latest time.Time
+	// monotonicAt is measuredAt by Go's monotonic clock.
+	monotonicAt time.Time
 	// isAgreed is set if these or earlier bounds were within maxSpread.
 	isAgreed bool
 }
@@ -62,21 +67,25 @@ func endExpectation() {
 	}
 }
 
-func newBounds(measuredAt, earliest, latest time.Time) *bounds {
-	return &bounds{measuredAt, earliest.Add(-tolerance).Round(0), latest.Add(tolerance).Round(0), latest.Sub(earliest) <= maxSpread}
+func newBounds(measuredAt time.Duration, earliest, latest time.Time) *bounds {
+	return &bounds{
+		measuredAt: measuredAt, monotonicAt: time.Now().Add(measuredAt - wait.ReadBootClock()),
+		earliest: earliest.Add(-tolerance).Round(0), latest: latest.Add(tolerance).Round(0), isAgreed: latest.Sub(earliest) <= maxSpread,
+	}
 }
 
-// SetBounds records that the right time was between earliest and latest at the local time measuredAt.
+// SetBounds records that the right time was between earliest and latest at measuredAt, a reading of wait.ReadBootClock.
 // Bounds wider than maxSpread may include a wrong local clock, so they only narrow the previous ones. Unless those are agreed,
 // peerTimes replace them: the results of GetAgreedTime on other nodes at measuredAt.
-func SetBounds(measuredAt, earliest, latest time.Time, peerTimes ...time.Time) {
+func SetBounds(measuredAt time.Duration, earliest, latest time.Time, peerTimes ...time.Time) {
 	previous, next := current.Load(), newBounds(measuredAt, earliest, latest)
 	if (previous == nil || !previous.isAgreed) && len(peerTimes) > 0 {
 		previous = newBounds(measuredAt, slices.MinFunc(peerTimes, time.Time.Compare), slices.MaxFunc(peerTimes, time.Time.Compare))
 	}
 	if previous != nil && !next.isAgreed {
-		elapsed := measuredAt.Sub(previous.measuredAt)
-		next = &bounds{measuredAt, next.clamp(previous.earliest.Add(elapsed), 0), next.clamp(previous.latest.Add(elapsed), 0), previous.isAgreed}
+		elapsed := measuredAt - previous.measuredAt
+		next.earliest, next.latest = next.clamp(previous.earliest.Add(elapsed), 0), next.clamp(previous.latest.Add(elapsed), 0)
+		next.isAgreed = previous.isAgreed
 	}
 	current.Store(next)
 	endExpectation()
@@ -99,11 +108,12 @@ func (b *bounds) clamp(value time.Time, elapsed time.Duration) time.Time {
 	return value
 }
 
-// Now returns the local time, moved into the last bounds. Those advance with the monotonic clock, so a step of the local clock has no effect.
+// Now returns the local time, moved into the last bounds. Those advance with the boot clock, so a step of the local clock has no effect.
 func Now() time.Time {
 	now := time.Now()
-	if b := current.Load(); b != nil {
-		return b.clamp(now, now.Sub(b.measuredAt))
+	// The boot clock costs a system call. A suspend moves the local time out of the bounds by the monotonic clock.
+	if b := current.Load(); b != nil && !b.clamp(now, now.Sub(b.monotonicAt)).Equal(now) {
+		return b.clamp(now, wait.ReadBootClock()-b.measuredAt)
 	}
 	return now
 }

@@ -6,16 +6,35 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
+func runWithFakeClocks(t *testing.T, test func(*testing.T)) {
+	original := wait.ReadBootClock
+	defer func() { wait.ReadBootClock = original; ClearBounds() }()
+	wait.ReadBootClock = func() time.Duration { return time.Duration(time.Now().UnixNano()) }
+	synctest.Test(t, test)
+}
+
+func TestBoundsAdvanceDuringASuspend(t *testing.T) {
+	runWithFakeClocks(t, func(t *testing.T) {
+		now := time.Now().Add(time.Minute)
+		SetBounds(wait.ReadBootClock(), now, now)
+		resumedAt := wait.ReadBootClock() + time.Hour
+		wait.ReadBootClock = func() time.Duration { return resumedAt }
+		require.InDelta(t, time.Hour+time.Minute, time.Until(Now()), float64(tolerance))
+	})
+}
+
 func TestOnlyAWrongLocalClockIsCorrected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClocks(t, func(t *testing.T) {
 		const roundTrip = 20 * time.Millisecond
 		for offset, expected := range map[time.Duration]time.Duration{
 			0: 0, tolerance: 0, time.Hour: time.Hour - tolerance, -time.Hour: -time.Hour + roundTrip + tolerance,
 		} {
 			now := time.Now()
-			SetBounds(now, now.Add(offset), now.Add(offset+roundTrip))
+			SetBounds(wait.ReadBootClock(), now.Add(offset), now.Add(offset+roundTrip))
 			time.Sleep(time.Minute)
 			require.Equal(t, expected, time.Until(Now()), offset)
 		}
@@ -24,27 +43,27 @@ func TestOnlyAWrongLocalClockIsCorrected(t *testing.T) {
 
 // With two of five replicas silent, the bounds span the other three readings, of which one is the node's own.
 func TestDisagreeingClocksKeepTheCorrection(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClocks(t, func(t *testing.T) {
 		for _, offset := range []time.Duration{time.Hour, -time.Hour} {
 			now := time.Now()
-			SetBounds(now, now.Add(offset), now.Add(offset))
+			SetBounds(wait.ReadBootClock(), now.Add(offset), now.Add(offset))
 			for range 3 {
 				time.Sleep(time.Minute)
 				now = time.Now()
-				SetBounds(now, now.Add(min(offset, 0)), now.Add(max(offset, 0)))
+				SetBounds(wait.ReadBootClock(), now.Add(min(offset, 0)), now.Add(max(offset, 0)))
 				require.InDelta(t, offset, time.Until(Now()), float64(tolerance))
 			}
 			// The other clocks prove that the correction is too large.
-			SetBounds(now, now.Add(min(offset/2, 0)), now.Add(max(offset/2, 0)))
+			SetBounds(wait.ReadBootClock(), now.Add(min(offset/2, 0)), now.Add(max(offset/2, 0)))
 			require.InDelta(t, offset/2, time.Until(Now()), float64(tolerance))
-			SetBounds(now, now, now)
+			SetBounds(wait.ReadBootClock(), now, now)
 			require.Zero(t, time.Until(Now()))
 		}
 	})
 }
 
 func TestOnlyTheFirstWaitForBoundsTimesOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClocks(t, func(t *testing.T) {
 		ExpectBounds(time.Second)
 		start := time.Now()
 		for range 2 {
@@ -59,22 +78,22 @@ func ClearBounds() { current.Store(nil) }
 
 // Two replicas are silent at the start, and the other three clocks span an hour. Either the local clock is wrong, or both others are.
 func TestStartWithDisagreeingClocksContinuesTheAgreedTimeOfPeers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runWithFakeClocks(t, func(t *testing.T) {
 		for _, offset := range []time.Duration{time.Hour, 0} {
 			ClearBounds()
 			now := time.Now()
-			SetBounds(now, now, now.Add(time.Hour))
+			SetBounds(wait.ReadBootClock(), now, now.Add(time.Hour))
 			_, isAgreed := GetAgreedTime()
 			require.False(t, isAgreed)
 
-			SetBounds(now, now, now.Add(time.Hour), now.Add(offset), now.Add(offset))
-			SetBounds(now, now, now.Add(time.Hour), now.Add(time.Hour/2)) // Peers do not move an agreed time.
+			SetBounds(wait.ReadBootClock(), now, now.Add(time.Hour), now.Add(offset), now.Add(offset))
+			SetBounds(wait.ReadBootClock(), now, now.Add(time.Hour), now.Add(time.Hour/2)) // Peers do not move an agreed time.
 			agreed, isAgreed := GetAgreedTime()
 			require.True(t, isAgreed)
 			require.InDelta(t, offset, time.Until(agreed), float64(tolerance))
 
 			ClearBounds()
-			SetBounds(now, now, now, now.Add(offset))
+			SetBounds(wait.ReadBootClock(), now, now, now.Add(offset))
 			require.Zero(t, time.Until(Now()), "clocks that agree take precedence")
 		}
 	})

@@ -25,7 +25,7 @@ So the agreement survives restarts of one node after the other. Clocks that agre
 | The commands that resolve staged writes, expire holds, clean up and restore | A version became noncurrent at a wrong date |
 | The dates of buckets, keys and removed nodes | They were shown wrongly |
 
-Deadlines and ages use the monotonic clock. A host's changes are dated by its own clock on purpose. Certificates and the audit log's dates keep the local clock.
+The review missed [N1203](n1203-fast-clock-and-suspend-at-a-gateway.md). Deadlines use the monotonic clock. A host's changes are dated by its own clock on purpose. Certificates and the audit log's dates keep the local clock.
 
 **Limit.** If no replica that answers has seen most clocks agree since its start, a node still keeps its own clock within the readings. That takes a restart of all of them at once. A group of five then needs four replicas to elect, so two must be wrong.
 Replicas of version 4 report no corrected time.

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var localDate = regexp.MustCompile(`\btime\.Now\(\)\.(UTC|Unix|UnixMilli)\(`)
+var localDate = regexp.MustCompile(`\btime\.Now\(\)\.(UTC|Unix|UnixMilli)\(|\btime\.(Since|Until)\(time\.Unix(Milli)?\([^0]`)
 
 // Other nodes store and compare a date, so one wrong clock would misdate versions and expiries.
 func TestNodesTakeNoDateFromTheLocalClock(t *testing.T) {
@@ -26,7 +26,7 @@ func TestNodesTakeNoDateFromTheLocalClock(t *testing.T) {
 			return err
 		}
 		text, err := fs.ReadFile(repository, path)
-		require.False(t, localDate.Match(text), "%s takes a date from time.Now, expected wallclock.Now", path)
+		require.False(t, localDate.Match(text), "%s takes or compares a date by the local clock, expected wallclock.Now", path)
 		return err
 	}))
 }

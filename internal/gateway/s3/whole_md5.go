@@ -17,6 +17,7 @@ import (
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 	"github.com/mobula-store/mobula/internal/object"
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 // rclone fetches an object in ranges that it ties to no version, so an overwrite can mix two versions in one file. It
@@ -85,7 +86,7 @@ func (e *exchange) findWholeMD5(version *metadatapb.Object) (string, error) {
 		return "", nil
 	}
 	digest, isCached := e.wholeMD5s.digests.Get(version.FormatVersion())
-	if !isCached && time.Since(time.UnixMilli(version.ModifiedUnixMs)) < recentVersionAge {
+	if !isCached && wallclock.Now().Sub(time.UnixMilli(version.ModifiedUnixMs)) < recentVersionAge {
 		return "", errWholeMD5Unknown
 	}
 	return digest, nil
