@@ -19,7 +19,7 @@ import (
 )
 
 // ErrStreamDeclined means that the task must run again with Task.DeclinesStreams. It has already written some of its
-// stdout, or has read from Task.Stdin.
+// stdout, has read from Task.Stdin, or has lost its worker's runner to the memory limit. A worker then writes its outputs to disk.
 var ErrStreamDeclined = errors.New("the runner cannot reproduce the task's programs for this input")
 
 // File is a read-only file of a task: Data, or the node's file at Path if that is set.
@@ -261,6 +261,7 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if runner.cgroup == nil {
 		killBaseline = s.manager.kills.getCount(maxKillCountAge)
 	}
+	mayRunAgain := s.HasWorker() && len(request.Batch) == 0 && !task.DeclinesStreams
 	stopKill := context.AfterFunc(ctx, runner.kill)
 	result, err := runner.run(ctx, request, task)
 	if err == nil {
@@ -291,7 +292,12 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 			// If the memory limit has killed the runner, its log is all that remains.
 			task.Report.StderrTail, task.Report.StderrSize = s.ReadLog()
 		}
-		return s.handleError(err)
+		failure, err := s.handleError(err)
+		if failure != nil && mayRunAgain {
+			// The cause may be an output in memory, which counts for no process, or a leak of the worker's earlier tasks.
+			return nil, ErrStreamDeclined
+		}
+		return failure, err
 	}
 	reply := runner.lastReply
 	if task.Report != nil {

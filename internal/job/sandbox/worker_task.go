@@ -46,7 +46,7 @@ func (s *workerServer) beginTask() (*workerTask, error) {
 	}
 	// A file and a directory on disk cost more than a short task. One whose outputs do not suit memory runs again.
 	hasSmallInput := len(task.request.Files) > 0 || len(task.request.InputName) == 0
-	task.isInMemory = s.batch != nil || hasSmallInput && s.process != nil && s.process.hasShortTasks
+	task.isInMemory = s.batch != nil || hasSmallInput && s.process != nil && s.process.hasShortTasks && !task.request.DeclinesStreams
 	if task.directory = &s.directories.disk; task.isInMemory {
 		task.directory = &s.directories.memory
 	}

@@ -324,6 +324,24 @@ os.replace(file.name, task["output_file"])`, count)
 	}
 }
 
+// The output of a task after short ones lies in memory. At the limit the kernel kills the largest process, which is the runner.
+func TestWorkerOutputAboveTheMemoryLimitFollowsShortTasks(t *testing.T) {
+	runInBothModes(t, func(f *fixture) {
+		w := f.newWorker(Spec{Limits: Limits{MemoryBytes: 64 << 20}})
+		const code = `output = None
+if "/disk/" not in task["output_file"] or not kept:
+    with open(task["output_file"], "w") as file:
+        for _ in range(2048): file.write("x" * 65536)`
+		// After a predecessor that was slow by chance, the same worker finds the output on disk and writes nothing.
+		var output string
+		for deadline := time.Now().Add(5 * time.Minute); output == "" && time.Now().Before(deadline); {
+			w.requireSuccess((*testWorker).runAlone, "kept.append(1)")
+			output = w.requireSuccess((*testWorker).runAlone, code)
+		}
+		require.Equal(f, 128<<20, len(output))
+	})
+}
+
 func TestWorkerReportsEachTasksPeakMemory(t *testing.T) {
 	t.Parallel()
 	w := newFixture(t, Config{}).newWorker(Spec{})
