@@ -42,6 +42,7 @@ At first only executed files were compared, so a job could mix libraries, module
 
 A right job must not fail, and equal installations differ in generated files: two runs of `python3 -m venv` differed in 411 of 859 files, all of them compiled modules.
 So a cached module is recorded as its source, `/etc` and package metadata are left out, and only ELF, ZIP and text are compared between nodes.
+A list of what Java, R, Node.js, Python and Perl report showed three more that no task had asked for: Node.js reads every time zone, and R reads `os-release` and all settings of fonts. Those are left out too.
 Any other binary file, such as a JVM's `classes.jsa`, is reported only when it changes under a sandbox: then with both digests, which fails the job through the same comparison.
 
 Three kinds of process would have made the main job pay:

@@ -45,9 +45,11 @@ const (
 )
 
 // generatedFilePattern selects the indexes of all that is installed, and the records of packages. Programs read those of
-// packages that they do not use, and they differ between equal installations.
+// packages that they do not use, and they differ between equal installations. Node.js reads every time zone, and R every
+// font's settings and the system's release, whatever they compute.
 var generatedFilePattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`\.(egg|dist)-info(/|$)|/Meta/\w+\.rds$|\.(cache|pth|egg-link)$|/(locale-archive|pyvenv\.cfg|DESCRIPTION|ParserDetails\.ini)$`)
+	return regexp.MustCompile(`\.(egg|dist)-info(/|$)|/Meta/\w+\.rds$|\.(cache|pth|egg-link)$|/(locale-archive|pyvenv\.cfg|DESCRIPTION|ParserDetails\.ini)$` +
+		`|^/usr/share/(zoneinfo|fontconfig|fonts)/|^/usr/lib/os-release$`)
 })
 
 // IsOpenedFile takes a HostProgram.Name.

@@ -86,13 +86,13 @@ func TestEachOpenedFileOfTheHostIsReported(t *testing.T) {
 	}
 
 	s := f.newSandbox(Spec{})
-	s.requireOutput("sed -n p /etc/os-release >/dev/null", "")
+	s.requireOutput("sed -n p /etc/os-release /usr/lib/os-release /usr/share/zoneinfo/*.tab &>/dev/null || true", "")
 	var names string
 	for name := range takeDigests(s.Sandbox) {
 		names += name + "\n"
 	}
 	require.Regexp(t, `(?m)^file /.*/libc\.`, names)
-	require.NotContains(t, names, "/etc/")
+	require.NotRegexp(t, "/etc/|os-release|zoneinfo", names)
 }
 
 func TestChangeOfAnOpenedFileIsReportedOnEveryPath(t *testing.T) {
