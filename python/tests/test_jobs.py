@@ -85,6 +85,8 @@ def test_rows_and_data_frames(client, bucket, convert):
         ({"tasks": pandas.read_table(io.StringIO('a\tb\ns1\t"\ns2\t"\n'))}, mobula.ApiError, "a quote joins"),
         ({"inputs": "s3://b/k", "each": {"k": ["chr1\n"]}}, mobula.ApiError, "invisible character"),
         ({"inputs": "s3://b/k", "each": {"k": "abc"}}, TypeError, "list of values"),
+        ({"inputs": "s3://b/k", "each": {"k": b"abc"}}, TypeError, "list of values"),
+        ({"inputs": "s3://b/k", "each": {"k": pandas.DataFrame({"k": ["a"]})}}, TypeError, "list of values"),
         ({"inputs": "s3://b/k", "assets": "no-such-file"}, FileNotFoundError, "no-such-file"),
         ({"inputs": "s3://b/k", "no_such_option": 1}, mobula.ApiError, "no_such_option"),
         ({"inputs": []}, mobula.ApiError, "no inputs"),

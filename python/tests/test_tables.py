@@ -38,12 +38,32 @@ def test_named_levels_of_the_index_are_columns():
     assert format_table(frame.reset_index("a").set_index(["a", "b"], drop=False)) == "a,b\r\n1,2.5\r\n"
 
 
-def test_manual_reads_a_sheet_as_written(tmp_path, monkeypatch):
+@pytest.fixture
+def read_sheet(tmp_path, monkeypatch):
+    """Read a sheet's text with the manual's recipe."""
     manual = (Path(__file__).parents[2] / "docs/python.md").read_text()
     monkeypatch.chdir(tmp_path)
-    Path("pairs.csv").write_text("a,b\nNA,007\n")
-    table = eval(re.search(r"pandas\.read_csv\(.*?\)", manual)[0])
-    assert format_table(table) == "a,b\r\nNA,007\r\n"
+
+    def read(text):
+        Path("pairs.csv").write_text(text)
+        return eval(re.search(r"pandas\.read_csv\(.*?\)", manual)[0])
+
+    return read
+
+
+def test_manual_reads_a_sheet_as_written(read_sheet):
+    assert format_table(read_sheet("a,b\nNA,007\n")) == "a,b\r\nNA,007\r\n"
+
+
+@pytest.mark.parametrize("sheet", ["a,b\ns1,x,\n", "a,b\n0,x,\n1,y,\n", "a,b\n1,x,y,z\n", "Title\na,b\ns1,x\n"])
+def test_sheet_with_rows_longer_than_its_header_is_refused(read_sheet, sheet):
+    with pytest.raises(ValueError, match="shifted the columns"):
+        format_table(read_sheet(sheet))
+
+
+def test_row_numbers_of_a_selection_are_dropped():
+    frame = pandas.DataFrame({"a": ["x", "y", "z"]})
+    assert format_table(pandas.concat([frame[frame.a > "x"], frame[:1]])) == "a\r\ny\r\nz\r\nx\r\n"
 
 
 @pytest.mark.parametrize("cell", ["chr1 ", " chr1", " ", "\u00a0a", "\u200b"])

@@ -101,6 +101,7 @@ class Client:
 
 
 def _encode_each(name: str, values: Iterable[object]) -> dict[str, object]:
-    if isinstance(values, str):
-        raise TypeError(f"each[{name!r}] must be a list of values, not the string {values!r:.100}")
+    # These iterate over characters, integers and column names.
+    if isinstance(values, (str, bytes, bytearray, DataFrame)):
+        raise TypeError(f"each[{name!r}] must be a list of values, not {type(values).__name__}: {values!r:.100}")
     return {"name": name, "values": [format_value(value) for value in values]}

@@ -119,13 +119,19 @@ def _iterate_data_frame(frame: DataFrame) -> Iterator[Iterable[object]]:
     """Yield the header and then the rows."""
     if frame.columns.nlevels > 1:
         raise ValueError(f"tasks has {frame.columns.nlevels} levels of column names, expected 1: {frame.columns[0]!r}")
-    # An index without a name only numbers the rows.
-    levels = [(name, level) for level, name in enumerate(frame.index.names) if name is not None]
     columns = list(frame.items())
-    for name, level in reversed(levels):
+    for level, name in reversed(list(enumerate(frame.index.names))):
         values = frame.index.get_level_values(level)
+        if name is None:
+            # Only row numbers can be dropped. read_csv moves the first column there if a row is longer than the header.
+            if len(values) and values.inferred_type != "integer":
+                raise ValueError(
+                    f"tasks has an unnamed index with the label {values[0]!r:.100}. If the sheet's rows are longer "
+                    "than its header, pandas has shifted the columns: correct the sheet. Otherwise name the index, or "
+                    "call reset_index(drop=True)"
+                )
         # set_index(drop=False) leaves a copy of the column.
-        if not any(other_name == name and values.array.equals(other.array) for other_name, other in columns):
+        elif not any(other_name == name and values.array.equals(other.array) for other_name, other in columns):
             columns.insert(0, (name, values))
     yield [name for name, _ in columns]
     # The elements of an array keep their type, so the float32 0.1 is not printed as a float64.
