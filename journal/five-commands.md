@@ -126,3 +126,19 @@ The repetition left out `python` and the baselines, and each run was complete. V
 
 The host grew quieter throughout, which favors the second build of each pair. `filter` and `files` gained about a sixth even in the last pair. The gains of `bash` and `scan-awk` are within version 4's range.
 **Two figures may have become worse:** the first `scan`, in the last two pairs, and the writes' p99 beside `files` in the same two. Neither was examined.
+
+## At f3fb4f4c, alternating with version 4
+
+After the fixes for access, overload and the checks of inputs. All commands ran, without the baselines, and version 4 first in each pair. Cells have seconds and the writes' p99 in ms.
+
+| Run | Build | The vCPUs' wait for the host, s | `filter` | `python` | `bash` | `files` | On stdout | `scan` | Again | `scan-awk` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Version 4 | 196 | 2.90; 81 | 12.26; 104 | 5.19; 51 | 1.41; 303 | 0.94; 116 | 3.01; 79 | 0.61; 47 | 3.45; 46 |
+| 2 | f3fb4f4c | 50 | 1.79; 58 | 11.27; 44 | 4.81; 42 | 0.88; 76 | 0.67; 64 | 2.36; 78 | 0.56; 50 | 3.00; 41 |
+| 3 | Version 4 | 5 | 1.92; 46 | 10.12; 37 | 4.66; 33 | 0.99; 85 | 0.71; 65 | 1.01; 41 | 0.63; 46 | 3.27; 37 |
+| 4 | f3fb4f4c | 5 | 1.62; 42 | 9.98; 37 | 4.49; 33 | 0.87; 109 | 0.68; 65 | 0.94; 41 | 0.49; 52 | 2.96; 39 |
+| 5 | Version 4 | 3 | 1.72; 46 | 9.47; 36 | 4.41; 32 | 1.04; 70 | 0.69; 68 | 0.94; 42 | 0.53; 49 | 3.18; 40 |
+| 6 | f3fb4f4c | 8 | 1.56; 45 | 9.99; 37 | 4.69; 37 | 0.88; 139 | 0.66; 69 | 0.95; 46 | 0.52; 49 | 2.92; 42 |
+
+On the quiet host `filter`, `files` and `scan-awk` are a tenth faster than in version 4, and `python`, `bash` and `scan` are the same. So the gain of `python` in the one earlier pair was noise, and so was the loss of the first `scan`.
+The writes' p99 beside `files` is again higher in both quiet pairs.

@@ -90,7 +90,7 @@ A second run, at 1e6385e3 with the wider window, had 522,686 copies missing amon
 | `active` | 162 |
 
 So a shard now makes up to 6,000 copies a second instead of 1,000, but **the whole was no faster, and 30,000 a second is not shown.** The shards reached their missing copies at different times, and the hosts' CPU time was not sampled.
-With so few missing copies the snapshots and the scan are two thirds of the time. A run with several million missing copies would show the rate.
+With so few missing copies the snapshots and the scan are two thirds of the time. [A run with 2.5 million](faults-on-many-machines.md#a-sites-return) reached 16,400 a second.
 
 ## What stands in the way
 
