@@ -23,7 +23,7 @@ Every answer was verified. These lie within [the earlier range](where-the-time-g
 
 ## A power loss
 
-Four clients ran `bench write --no-retries --interval 1s`. All 496 servers lost their power and their unsynced writes, and started at one instant 28 s later, with an empty page cache. The store had about a million records.
+Four clients ran `bench write --no-retries --interval 1s`. All 496 servers lost their power and their unsynced writes, and started at one instant 28 s later, with an empty page cache. The store had about three million records.
 
 | Seconds after the start | Writes that were scheduled then |
 | --- | --- |
@@ -42,8 +42,8 @@ A metadata host, the job's scheduler and ten storage nodes were killed 0.2 s aft
 | The storage nodes | Job, s | Write p99; longest, ms |
 | --- | --- | --- |
 | Five in each site, started again after 12 s | 15.7 | 354; 1,049 |
-| Nine in one site | 2.55 | Not known: my timeout ended the verification |
-| Ten in one site | 2.14 | 926; 1,738 |
+| Ten in one site | 2.55 | Not known: my timeout ended the verification |
+| Ten others there | 2.14 | 926; 1,738 |
 
 Version 4 took 3.5 s, with a longest write of 1.3 s. The job is at its target of 2.5 s, and the longest write misses its 1 s.
 
@@ -57,7 +57,7 @@ Nodes of both sites were among them, so those inputs very probably had no live c
 | Seconds after `site add` | |
 | --- | --- |
 | 0 to 19 | The replicas receive their snapshots, and all 238 nodes verify their 23 GiB |
-| 22 to 82 | 20,400 copies a second; 25,000 at best |
+| 22 to 82 | 20,400 copies a second; 26,000 at best |
 | 82 to 171 | 12,600 a second. The first shard is complete at 136 |
 | 171 to 240 | Five or six shards remain, at 1,900 a second together |
 | 258 | One shard lacks 12,000 copies. I ended the run |
