@@ -224,6 +224,32 @@ func TestAmbiguousTableHeaderMustBeDeclared(t *testing.T) {
 	}
 }
 
+func TestDeclaredLinesThatMissTheHeaderAreRefused(t *testing.T) {
+	for _, test := range []struct{ header, row, expectedCause string }{
+		{"\ngene,class\n", "g,coding\n", "they are blank"},
+		{"\n\ngene,class\n", "g,coding\n", "they are blank"},
+		{"\nRun 7\ngene,count\n", "g,1\n", "they start with a blank line"},
+		{"gene,\"functional\nclass\"\n", "g,coding\n", "inside a quoted field"},
+		{"# a,\"b\ngene;\"functional\n#class\nname\"\n", "g;coding\n", "inside a quoted field"},
+	} {
+		for _, newline := range []string{"\n", "\r\n"} {
+			s := sample{
+				format: Format{Name: api.SplitCSV, HeaderLineCount: int64(strings.Count(test.header, "\n")) - 1},
+				header: byteOrderMark + strings.ReplaceAll(test.header, "\n", newline),
+				groups: slices.Repeat([]string{strings.ReplaceAll(test.row, "\n", newline)}, 100),
+			}
+			file := []byte(s.header + strings.Join(s.groups, ""))
+			_, _, err := listPieces(file, 70, s.format)
+			require.ErrorIs(t, err, ErrMalformed, test.header)
+			require.ErrorContains(t, err, test.expectedCause, test.header)
+			s.format.HeaderLineCount++
+			pieces, _, err := listPieces(file, 70, s.format)
+			require.NoError(t, err, test.header)
+			s.checkPieces(t, slices.DeleteFunc(pieces, func(piece string) bool { return piece == "" }), test.header)
+		}
+	}
+}
+
 // The two tables differ in no way that a program could detect, so only the declaration decides.
 func TestDeclarationDecidesWhetherATableWithoutNumbersHasAHeader(t *testing.T) {
 	rows := strings.Repeat("bob,smoker\n", 100)

@@ -73,6 +73,10 @@ func readTableRow(r *lineReader, delimiter byte) tableRow {
 type tableSample struct {
 	// declaredSize is the number of bytes in the byte order mark and the declared header lines.
 	declaredSize int64
+	// leadingBlankCount counts the blank lines with which the declared ones start.
+	leadingBlankCount int64
+	// endsInQuotes is set if the declared lines end inside a field.
+	endsInQuotes bool
 	first        tableRow
 	laterRows    []tableRow
 	// These are the maxima in laterRows.
@@ -86,10 +90,20 @@ func readTableSample(file *io.SectionReader, headerLineCount int64, delimiter by
 	}
 	r := newLineReader(stream, io.Discard)
 	r.skipByteOrderMark()
-	for range headerLineCount {
-		r.copyLine(nil)
+	var state quoteState
+	advanceState := func(data []byte) { state = state.advance(data, delimiter) }
+	for index := range headerLineCount {
+		first := r.peekByte()
+		if index == s.leadingBlankCount && (first == '\r' || first == '\n') {
+			s.leadingBlankCount++
+		}
+		if first == '#' && state != inQuotes {
+			r.copyLine(nil)
+		} else {
+			r.copyLine(advanceState)
+		}
 	}
-	s.declaredSize = r.offset
+	s.declaredSize, s.endsInQuotes = r.offset, state == inQuotes
 	r.skipMarkedLines("")
 	s.first = readTableRow(r, delimiter)
 	for r.skipMarkedLines(""); r.err == nil && len(s.laterRows) < sampledRowCount; r.skipMarkedLines("") {
@@ -127,6 +141,21 @@ func (s tableSample) describeAmbiguity() string {
 	return ""
 }
 
+// describeMisfit returns why headerLineCount lines, which count blank ones too, may not be the whole header, or "".
+func (s tableSample) describeMisfit(headerLineCount int64) string {
+	switch {
+	case s.endsInQuotes:
+		return "they end inside a quoted field"
+	case s.leadingBlankCount == 0:
+		return ""
+	case s.leadingBlankCount == headerLineCount:
+		return "they are blank"
+	case len(s.laterRows) > 0 && s.describeAmbiguity() == "":
+		return "they start with a blank line, and the next record has a name above a column of numbers"
+	}
+	return ""
+}
+
 // readTableHeader sets HeaderSize and Delimiters. The header is as declared, or else the first record. The content can
 // make it fail with ErrMalformed, but never selects other lines.
 func (l *Layout) readTableHeader(file *io.SectionReader) error {
@@ -146,6 +175,10 @@ func (l *Layout) readTableHeader(file *io.SectionReader) error {
 		}
 	}
 	if l.Delimiters = cmp.Or(string(delimiters), l.Delimiters); isDeclared {
+		if cause := widest.describeMisfit(l.HeaderLineCount); cause != "" {
+			return fmt.Errorf("%w: the lines of --header-lines %d may not be its whole header, because %s; "+
+				"count every line before the first data row, or delete the leading blank lines", ErrMalformed, l.HeaderLineCount, cause)
+		}
 		l.HeaderSize = widest.declaredSize
 		return nil
 	}
