@@ -41,7 +41,9 @@ func (x *executor) SetCommand(text string) (err error) {
 
 func (x *executor) DecodeInput(data []byte) bool { return x.engine.DecodeInput(data) }
 
-func (x *executor) StreamsInput(e *sandbox.Execution) bool { return x.engine.StreamsInput(e) }
+func (x *executor) StreamsInput(e *sandbox.Execution) bool {
+	return !e.IsInteractive() && x.engine.StreamsInput(e)
+}
 
 func (x *executor) Intercept(e *sandbox.Execution, process *trace.Suspension) bool {
 	started := x.checker.GetProcess(process.PID)
