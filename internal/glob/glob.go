@@ -61,7 +61,17 @@ func (s Selection) Matches(key string) bool {
 	if s.IsKey() {
 		return key == s.Prefix
 	}
-	return strings.HasPrefix(key, s.Prefix) && (s.Glob == "" || doublestar.MatchUnvalidated(s.Glob, key) && !s.IsHidden(key))
+	return strings.HasPrefix(key, s.Prefix) && (s.Glob == "" || MatchAfterPrefix(s.Prefix, s.Glob, key) && !s.IsHidden(key))
+}
+
+// MatchAfterPrefix reports whether pattern, the Glob of a selection, matches a key that starts with its prefix.
+// It skips the prefix's directories, which doublestar would compare rune by rune. With an escape in them, pattern starts differently.
+func MatchAfterPrefix(prefix, pattern, key string) bool {
+	directory := prefix[:strings.LastIndexByte(prefix, '/')+1]
+	if remainder, isLiteral := strings.CutPrefix(pattern, directory); isLiteral {
+		pattern, key = remainder, key[len(directory):]
+	}
+	return doublestar.MatchUnvalidated(pattern, key)
 }
 
 // IsHidden reports whether a wildcard of Glob, which matches key, has to match a leading dot for that.

@@ -90,7 +90,7 @@ func matchKey(selectors []*metadatapb.Selector, bucketID uint64, key string) (ma
 		switch {
 		case selector.Bucket.Id != bucketID || !strings.HasPrefix(key, selector.Prefix):
 		case rules == nil && strings.HasSuffix(key, "/"):
-		case selector.Glob != "" && !doublestar.MatchUnvalidated(selector.Glob, key):
+		case selector.Glob != "" && !glob.MatchAfterPrefix(selector.Prefix, selector.Glob, key):
 		case rules != nil && newSelection(selector).IsHidden(key):
 			match.isHidden = true
 		default:
