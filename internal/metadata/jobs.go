@@ -85,6 +85,7 @@ func (c *Client) DeleteResults(ctx context.Context, id string) error {
 }
 
 // OpenJob lets every shard accept the job's results. A closed job stays closed.
+// It fails with ErrJobRestored if a shard has known the ID since before its last restore.
 func (c *Client) OpenJob(ctx context.Context, id string) error {
 	_, err := c.applyToAllShards(ctx, &metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: id}}, shared)
 	return err
@@ -122,6 +123,19 @@ func (c *Client) CountResults(ctx context.Context, id string) (map[uint32]PhaseC
 	totals := map[uint32]PhaseCounts{}
 	addPhaseCounts(totals, slices.Concat(counts...))
 	return totals, nil
+}
+
+// ListShardsWithoutJob returns the shards that have not opened the job. For one that has started, a restore has
+// returned them to an earlier state. A replica of version 4 reports nothing.
+func (c *Client) ListShardsWithoutJob(ctx context.Context, id string) (shardIDs []uint32, _ error) {
+	query := &metadatapb.Query{Operation: &metadatapb.Query_CountResults{CountResults: id}}
+	flagsByShard, err := collectAllShards(ctx, c, query, func(answer *metadatapb.Answer) []bool { return []bool{answer.GetIsJobUnknown()} })
+	for shardID, flags := range flagsByShard {
+		if slices.Contains(flags, true) {
+			shardIDs = append(shardIDs, uint32(shardID))
+		}
+	}
+	return shardIDs, err
 }
 
 // SumPublications returns the sum of the checksums of the IDs of the job's applied publications. Only a restore and the job's removal undo one.

@@ -10,6 +10,6 @@
 
 **Cost.** Decoding on one core. For 189 MB of gzip with 561 MB of FASTQ, in three alternating runs on a busy machine, the client's CPU time went from 1.1, 1.2 and 1.2 s to 2.3, 1.9 and 2.4 s. Uncompressed data is not decoded.
 
-**Still open.** Truncated text is also complete text, and a compressor behind a dead stage ends its stream properly. No reader of a pipe can tell.
+**Still open.** Truncated text is also complete text, and a compressor behind a dead stage ends its stream properly. No reader of a pipe can tell. A pipe that ends within a format's magic bytes, which for pzstd follow a skippable frame of 12, also passes; [an empty one](n1240-empty-pipe-replaced-a-compressed-file.md) is refused by its key's suffix.
 
 **Tests.** `TestPipeThatEndsInsideACompressedStreamStoresNothing`, and `TestKnownBugDeadProducerOfTextReplacesAnObject` for the rest.

@@ -83,7 +83,7 @@ func (p *Publisher) visitRemovedRunFiles(
 		if err := p.retry(func() (err error) { record, err = p.findRecord(ctx, id); return err }); err != nil {
 			return err
 		}
-		if record.GetRemoved() {
+		if record.GetRemoved() || len(run.plan.Stages) == 0 {
 			removedRuns[id] = run
 		}
 	}

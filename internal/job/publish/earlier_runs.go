@@ -127,12 +127,13 @@ func (p *Publisher) addWriters(ctx context.Context, stage uint32, runs map[strin
 
 func (p *Publisher) mayHaveSamePrefix(other *jobpb.Plan) bool {
 	if other.GetPublishBucket() == nil {
-		return other != nil && len(other.Stages) == 0
+		return len(other.Stages) == 0
 	}
 	return other.PublishBucket.Id == p.plan.PublishBucket.Id && other.PublishPrefix == p.plan.PublishPrefix
 }
 
-// reuseChain describes the chain of reused and retried jobs that ends in the job with plan, which is nil if that is absent.
+// reuseChain describes the chain of reused and retried jobs that ends in the job with plan.
+// A job whose record a restore has lost counts as a tombstone without a prefix.
 type reuseChain struct {
 	plan *jobpb.Plan
 	// rootID is the first job. stepID is the last one that has other maps than its parent and no --overwrite, or the first.
@@ -181,7 +182,7 @@ func (p *Publisher) findChain(ctx context.Context, id string, chains map[string]
 		return chain, nil
 	}
 	record, err := p.findRecord(ctx, id)
-	chain := &reuseChain{record.GetPlan(), id, id, record.GetProvenanceCommands()}
+	chain := &reuseChain{cmp.Or(record.GetPlan(), &jobpb.Plan{Id: id}), id, id, record.GetProvenanceCommands()}
 	chains[id] = chain
 	parentID := cmp.Or(record.GetRetryOfId(), chain.plan.GetReusedJobId())
 	if parentID == "" {

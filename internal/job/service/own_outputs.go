@@ -5,6 +5,7 @@ package service
 // journal/input-order.md.
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -127,8 +128,9 @@ func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, 
 		for _, id := range slices.Sorted(maps.Keys(keyByJobID)) {
 			group.Go(func() error {
 				writer, err := job.GetRecord(groupContext, s.objects.Metadata, id)
-				if errors.Is(err, metadata.ErrNoSuchJob) {
-					return nil
+				// A refused submission with the token of a lost job leaves a record without its plan.
+				if errors.Is(err, metadata.ErrNoSuchJob) || err == nil && writer.State < jobpb.State_STATE_RUNNING {
+					return s.rejectLostWriter(groupContext, resolved, id, target, keyByJobID[id])
 				}
 				if err != nil {
 					return err
@@ -173,16 +175,55 @@ func (s *Service) repeatsWriter(
 			return true, nil
 		}
 	}
-	outputs, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, jobplan.NewNamedKey(plan, target.bucket.Id, key))
-	if err != nil || outputs[0].Object == nil {
+	output, err := s.getPinnedOutput(ctx, plan, target, key)
+	if output == nil {
 		return false, err
 	}
-	outputs[0].Object.Key = key
-	description, _ := outputs[0].Object.DescribeInput()
+	description, _ := output.DescribeInput()
 	source, err := parseLocation(jobplan.FormatInput(description, false))
 	if err != nil { // A reducer has written it.
 		return s.hasInputOfWriter(ctx, resolved, writer)
 	}
+	return s.hasInput(ctx, resolved, source)
+}
+
+// rejectLostWriter takes a key that job id has written, whose record a restore has lost. Its commands and arguments are
+// unknown, so it fails with Invalid unless the provenance shows that the job cannot be a repetition.
+func (s *Service) rejectLostWriter(ctx context.Context, resolved *resolvedSpec, id string, target destination, key string) error {
+	plan := resolved.plan
+	if target.flag == "--output" && !strings.HasPrefix(key, target.prefix+id+"/") {
+		return nil
+	}
+	output, err := s.getPinnedOutput(ctx, plan, target, key)
+	if output == nil {
+		return err
+	}
+	description, _ := output.DescribeInput()
+	mayRepeat := description == "" && len(plan.Stages) > 1 || description != "" && (plan.Table != nil || !jobplan.IsRowDescription(description))
+	source, parseErr := parseLocation(cmp.Or(jobplan.FormatInput(description, false), output.GetAttributes().GetProvenance().GetGroupInputUrl()))
+	if mayRepeat && parseErr == nil {
+		mayRepeat, err = s.hasInput(ctx, resolved, source)
+	}
+	if !mayRepeat {
+		return err
+	}
+	return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote under this %s; a restore has lost that job, so it may have had the same commands; "+
+		"delete its outputs, narrow the inputs, or write to a prefix outside them", jobplan.Location{Bucket: target.bucket.Name, Key: key}, id, target.flag)
+}
+
+// getPinnedOutput returns nil if the job's snapshot has no object at key.
+func (s *Service) getPinnedOutput(ctx context.Context, plan *jobpb.Plan, target destination, key string) (*metadatapb.Object, error) {
+	outputs, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, jobplan.NewNamedKey(plan, target.bucket.Id, key))
+	if err != nil || outputs[0].Object == nil {
+		return nil, err
+	}
+	outputs[0].Object.Key = key
+	return outputs[0].Object, nil
+}
+
+// hasInput reports whether source is among the job's inputs.
+func (s *Service) hasInput(ctx context.Context, resolved *resolvedSpec, source jobplan.Location) (bool, error) {
+	plan := resolved.plan
 	if !resolved.selectsInput(source) {
 		return false, nil
 	}

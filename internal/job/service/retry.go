@@ -62,6 +62,8 @@ func (s *Service) RetryJob(ctx context.Context, user *clusterpb.User, id string,
 	}
 	if errors.Is(err, metadata.ErrJobClosed) {
 		err = errSubmissionVoided
+	} else if errors.Is(err, metadata.ErrJobRestored) {
+		err = errTokenRestored
 	}
 	if err != nil {
 		return s.rejectUnlessStarted(ctx, plan.Id, digest, err)

@@ -46,6 +46,8 @@ const (
 
 var errSubmissionVoided = rpc.Errorf(rpc.Conflict, "the submission with this token has expired, or another one that publishes the same files has superseded it; use a new token")
 
+var errTokenRestored = rpc.Errorf(rpc.Conflict, "a job with this token began before a restore of the metadata, and some of its results may remain; use a new token")
+
 var idEncoding = base32.NewEncoding("0123456789abcdefghjkmnpqrstvwxyz").WithPadding(base32.NoPadding)
 
 // computeJobID derives 100 bits from the user and the token. An empty token never matches another request.
@@ -196,6 +198,9 @@ func (s *Service) pinInputs(ctx context.Context, resolved *resolvedSpec) error {
 	// A cell of a sheet that selects nothing fails only its row.
 	resolved.snapshot.SkipsMatching = resolved.table.HasSheet()
 	snapshot, err := s.objects.Metadata.PinSnapshot(ctx, resolved.snapshot)
+	if errors.Is(err, metadata.ErrJobRestored) {
+		return errTokenRestored
+	}
 	if errors.Is(err, metadata.ErrStaleBucket) {
 		_, refreshErr := s.objects.RefreshMap(ctx)
 		return cmp.Or(refreshErr, rpc.Errorf(rpc.NotReady, "an input bucket is being deleted: %w", err))

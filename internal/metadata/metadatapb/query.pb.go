@@ -1629,6 +1629,8 @@ type Answer struct {
 	ClockGaps    []*ClockGap    `protobuf:"bytes,90,rep,name=clock_gaps,json=clockGaps,proto3" json:"clock_gaps,omitempty"`
 	Reservations []*Reservation `protobuf:"bytes,110,rep,name=reservations,proto3" json:"reservations,omitempty"`
 	Recovery     *RecoveryState `protobuf:"bytes,100,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	// count_results: the shard has neither opened nor closed the job.
+	IsJobUnknown bool `protobuf:"varint,710,opt,name=is_job_unknown,json=isJobUnknown,proto3" json:"is_job_unknown,omitempty"`
 	// wait_for_hold: zero if the hold was never granted.
 	PinIndex uint64 `protobuf:"varint,22,opt,name=pin_index,json=pinIndex,proto3" json:"pin_index,omitempty"`
 	// The replica of the answering one's site to which later requests should go, or zero.
@@ -1849,6 +1851,13 @@ func (x *Answer) GetRecovery() *RecoveryState {
 	return nil
 }
 
+func (x *Answer) GetIsJobUnknown() bool {
+	if x != nil {
+		return x.IsJobUnknown
+	}
+	return false
+}
+
 func (x *Answer) GetPinIndex() uint64 {
 	if x != nil {
 		return x.PinIndex
@@ -1975,7 +1984,7 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"version_id\x18\b \x01(\tR\tversionId\"\\\n" +
 	"\fBucketUpload\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\x04R\bbucketId\x12/\n" +
-	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\x8b\n" +
+	"\x06upload\x18\x02 \x01(\v2\x17.mobula.metadata.UploadR\x06upload\"\xb2\n" +
 	"\n" +
 	"\x06Answer\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.mobula.metadata.CodeR\x04code\x12\x18\n" +
@@ -2006,7 +2015,8 @@ const file_internal_metadata_metadatapb_query_proto_rawDesc = "" +
 	"\n" +
 	"clock_gaps\x18Z \x03(\v2\x19.mobula.metadata.ClockGapR\tclockGaps\x12@\n" +
 	"\freservations\x18n \x03(\v2\x1c.mobula.metadata.ReservationR\freservations\x12:\n" +
-	"\brecovery\x18d \x01(\v2\x1e.mobula.metadata.RecoveryStateR\brecovery\x12\x1b\n" +
+	"\brecovery\x18d \x01(\v2\x1e.mobula.metadata.RecoveryStateR\brecovery\x12%\n" +
+	"\x0eis_job_unknown\x18\xc6\x05 \x01(\bR\fisJobUnknown\x12\x1b\n" +
 	"\tpin_index\x18\x16 \x01(\x04R\bpinIndex\x12!\n" +
 	"\flease_holder\x182 \x01(\aR\vleaseHolder*\xba\x01\n" +
 	"\x05Table\x12\x15\n" +

@@ -141,6 +141,9 @@ func (m *Machine) beginHold(request *metadatapb.BeginHold) *metadatapb.Outcome {
 		slices.ContainsFunc(request.Selectors, func(selector *metadatapb.Selector) bool { return m.isFenced(selector.Bucket) }) {
 		return newOutcome(metadatapb.Code_CODE_STALE_BUCKET)
 	}
+	if m.isJobIDRestored(request.OpenJobId) {
+		return newOutcome(metadatapb.Code_CODE_JOB_RESTORED)
+	}
 	if m.areHoldsFull() || len(m.holds) >= maxHoldCount && !m.isReplayingFormat1() {
 		return newOutcome(metadatapb.Code_CODE_OVERLOADED)
 	}

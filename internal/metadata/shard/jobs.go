@@ -69,6 +69,16 @@ func (m *Machine) isJobEndedByRestore(id string) bool {
 	return m.getJobState(id, false).RestoreCount < m.getRecovery(false).RestoreCount
 }
 
+// isJobIDRestored reports whether the shard has known id since before its last restore, so that no submission may open it.
+// The job's record may be lost, and a new job would take the remaining results for its own.
+func (m *Machine) isJobIDRestored(id string) bool {
+	if id == "" || !m.HasVersion(format.Version5) {
+		return false
+	}
+	state := m.getJobState(id, false)
+	return (state.Open || state.Closed) && m.isJobEndedByRestore(id)
+}
+
 func (m *Machine) closeJob(id string) *metadatapb.JobState {
 	state := m.getJobState(id, true)
 	state.Open, state.Closed = false, true

@@ -150,6 +150,9 @@ func (m *Machine) executeMutation(mutation *metadatapb.Mutation) *metadatapb.Out
 	case *metadatapb.Mutation_IndexJobs:
 		m.indexJobs(operation.IndexJobs)
 	case *metadatapb.Mutation_OpenJob:
+		if m.isJobIDRestored(operation.OpenJob) {
+			return newOutcome(metadatapb.Code_CODE_JOB_RESTORED)
+		}
 		m.openJob(operation.OpenJob)
 	case *metadatapb.Mutation_CloseJob:
 		return &metadatapb.Outcome{Counts: m.closeJob(operation.CloseJob).Counts}

@@ -73,7 +73,8 @@ func (q *queryRun) dispatchQuery() {
 	case *metadatapb.Query_GetJob:
 		q.getJob(operation.GetJob)
 	case *metadatapb.Query_CountResults:
-		q.answer.Counts = getRow[metadatapb.JobState](&q.rowReader, makeNameKey(tableJobState, operation.CountResults)).GetCounts()
+		state := getRow[metadatapb.JobState](&q.rowReader, makeNameKey(tableJobState, operation.CountResults))
+		q.answer.Counts, q.answer.IsJobUnknown = state.GetCounts(), !state.GetOpen() && !state.GetClosed()
 	case *metadatapb.Query_SumPublications:
 		prefix := makeResultKey(operation.SumPublications, publicationPhase, nil)
 		if q.answer.Counts = []*metadatapb.PhaseCount{{}}; len(q.query.Cursor) == 0 {

@@ -1,0 +1,18 @@
+# N1247: a job stayed succeeded without the file that it had reused
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** After a backup, one job published a file and a second reused it. The restore of one shard brought the key's old bytes back. The first job became `failed`, but the second did not, and a job with `--after` it read the old bytes.
+
+**Cause.** A job's sum of publications has only the files that it has linked. One that `--reuse` or `job retry` finds in place leaves no trace in its shard.
+
+**Fix.** Such a file is older than the job, and every shard opens a job at its start. So only a shard that no longer knows the job can have lost the file. The job fails if one of its reused files lies in such a shard.
+
+| Rejected | Why |
+| --- | --- |
+| Fail a job whose ancestor has lost files | That fails the repetition that repairs them, and a removed ancestor has no sum |
+| Compare the keys with the results | A client may have replaced a file since, rightly. Thousands of lookups could also exceed the timeout of a status |
+
+**Cost.** One more query of all shards in the status of a succeeded job that publishes and reuses. After a restore, such a job also fails if the backup has its file; the advised repetition then reuses it.
+
+**Test.** `TestReusedFileIsFoundInAShardThatLacksItsJob` covers the query and the search, but restores no shard. On real processes, 2 of 19 jobs with an undone file stayed succeeded before, and none of 21 afterwards.

@@ -1,0 +1,16 @@
+# N1248: the outputs of a lost job escaped two checks
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** The restore of one shard lost a job's record, and kept its files in the others. The repeated command read them as inputs, and printed 17 to 20 lines for 12 inputs.
+A job with `--reuse` also did not name such a job's stale files.
+
+**Cause.** Both checks skipped a writer without a record. No release deletes one, so only a restore leaves such an object.
+
+**Fix.** The submission is refused unless the object's provenance excludes a repetition: its input is not selected, it is a row's and the job has no table, or it is a reducer's and the job has none. For stale files, a lost ancestor counts as a removed job of an old version, whose files are named and never deleted.
+
+**Option that was not taken.** Refusing every such object. A step that indexes a directory and publishes into it would be refused for good.
+
+**Cost.** Other commands over both the inputs and the outputs of a lost job are refused too, if they write to the same prefix. Only one object of each writer is examined, as for a job with a record.
+
+**Tests.** `TestJobDoesNotReadTheOutputsOfItsLostRun` and `TestReuseNamesTheStaleFilesOfALostAncestor`. On real processes, 5 of 10 repetitions were wrong before, and all 10 were refused afterwards.
