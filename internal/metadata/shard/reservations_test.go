@@ -211,7 +211,8 @@ func TestRestoreRejectsTheWritesOfEarlierJobs(t *testing.T) {
 	restoreShard()
 	requireWriteCodes("job", metadatapb.Code_CODE_JOB_RESTORED)
 	require.Equal(t, []metadatapb.Code{metadatapb.Code_CODE_NO_SUCH_KEY}, s.linkFiles("a").ResultCodes)
-	s.openJob("job") // The request may be resent.
+	resentOpening := &metadatapb.Mutation{Operation: &metadatapb.Mutation_OpenJob{OpenJob: "job"}}
+	require.Equal(t, metadatapb.Code_CODE_JOB_RESTORED, s.applyOperation(resentOpening).GetCode())
 	requireWriteCodes("job", metadatapb.Code_CODE_JOB_RESTORED)
 	requireWriteCodes("job-absent-from-backup", metadatapb.Code_CODE_JOB_RESTORED)
 
