@@ -26,12 +26,15 @@ func newKeyRevokeCommand() *cobra.Command {
 		if err != nil && (!*cancelsJobs || client.GetErrorCode(err) != api.CodeNotFound) {
 			return err
 		}
-		jobCount, jobErr := reportJobsOfKey(in, key, *cancelsJobs)
+		jobCount, unattributedCount, jobErr := reportJobsOfKey(in, key, *cancelsJobs)
 		switch {
 		case jobErr != nil && *cancelsJobs:
 			return fmt.Errorf("the key is not valid, but its jobs may continue; repeat the command with a valid key: %w", jobErr)
 		case jobErr != nil:
 			fmt.Fprintf(in.stderr, "The key is revoked. Its jobs continue, and could not be listed: %v\n", jobErr)
+		case unattributedCount > 0 && *cancelsJobs:
+			return errors.Join(err, fmt.Errorf("the key is not valid, but may have submitted the %d jobs that record no key; "+
+				"cancel those of its user with 'mobula job cancel'", unattributedCount))
 		case jobCount == 0:
 			return err // A key that neither exists nor has a job may be mistyped.
 		}
@@ -40,8 +43,8 @@ func newKeyRevokeCommand() *cobra.Command {
 	return command
 }
 
-// reportJobsOfKey names the unfinished jobs that key has or may have submitted, and returns the number of the former.
-func reportJobsOfKey(in *invocation, key string, cancelsJobs bool) (jobCount int, err error) {
+// reportJobsOfKey names the unfinished jobs that key has or may have submitted, and returns both numbers.
+func reportJobsOfKey(in *invocation, key string, cancelsJobs bool) (jobCount, unattributedCount int, err error) {
 	isReported := map[string]bool{}
 	visitPage := func(page []*api.JobStatus) error {
 		for _, job := range page {
@@ -49,6 +52,7 @@ func reportJobsOfKey(in *invocation, key string, cancelsJobs bool) (jobCount int
 			case isReported[job.ID], job.AccessKey != key && job.AccessKey != "":
 				continue
 			case job.AccessKey == "":
+				unattributedCount++
 				fmt.Fprintf(in.stderr, "Job %s of user %s continues, and does not record its key.\n", job.ID, job.Owner)
 			case cancelsJobs:
 				if err := in.client.CancelJob(in.ctx, job.ID); err != nil {
@@ -68,5 +72,5 @@ func reportJobsOfKey(in *invocation, key string, cancelsJobs bool) (jobCount int
 	for _, state := range []api.JobState{api.JobQueued, api.JobRunning} {
 		err = errors.Join(err, in.client.ScanJobs(in.ctx, api.JobQuery{State: state}, visitPage))
 	}
-	return jobCount, err
+	return jobCount, unattributedCount, err
 }

@@ -1,6 +1,9 @@
 package cli
 
 import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,4 +36,17 @@ func TestRevocationNamesTheJobsOfItsKeyAndCancelsThemOnRequest(t *testing.T) {
 	requireFailedTasks(t, running, api.Cancelled, "")
 	requireStates(map[string]api.JobState{running: api.JobCancelled, queued: api.JobCancelled, other: api.JobRunning})
 	requireRefusal(t, "admin key revoke --cancel-jobs MISTYPED", "does not exist")
+}
+
+// A gateway of version 4 records no key in a job.
+func TestRevocationFailsIfItCannotCancelAJobThatMayBeTheKeys(t *testing.T) {
+	gateway := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(response).Encode(api.JobList{Jobs: []*api.JobStatus{{ID: "earlier", Owner: "alice", State: api.JobRunning}}})
+	}))
+	defer gateway.Close()
+	t.Setenv("MOBULA_ENDPOINTS", gateway.URL)
+	useKey(t, api.UserCredentials{AccessKey: "ADMINISTRATOR", SecretKey: "secret"})
+	_, stderr := runCommand(t, exitSuccess, "", "admin", "key", "revoke", "LEAKED")
+	require.Contains(t, stderr, "Job earlier of user alice continues")
+	requireRefusal(t, "admin key revoke --cancel-jobs LEAKED", "may have submitted the 1 jobs")
 }

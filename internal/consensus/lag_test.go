@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mobula-store/mobula/internal/rpc"
+	"github.com/mobula-store/mobula/internal/testenv"
+	"github.com/mobula-store/mobula/internal/wait"
 )
 
 const (
@@ -143,4 +146,42 @@ func TestLeaderDoesNotRepeatAppendsThatAReplicaRefuses(t *testing.T) {
 	require.Less(t, refusedBytes, int64(writtenBytes/2))
 	require.Zero(t, witness.getStatus().SnapshotCount)
 	c.requireEqualState(fiveVoters...)
+}
+
+// Each site keeps a replica that is fast, so only the majority is missing.
+func TestKnownBugLaggingWitnessStopsWritesBesideASlowServerInEachSite(t *testing.T) {
+	c := startTestCluster(t, fiveVoters, false)
+	fast := c.nodes["east-1"]
+	c.preferredLeader.Store(uint32(fast.id))
+	c.waitForPreferredLeader(fiveVoters...)
+	fastNames, slowNames := []string{"east-1", "west-1"}, []string{"east-2", "west-2", "witness-1"}
+	for _, name := range slowNames {
+		c.nodes[name].startIdleGroups(t)
+		c.nodes[name].setApplyDelay(t, time.Hour)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer cancel()
+	for _, name := range fastNames { // Either may lead.
+		writers.Go(func() {
+			for wait.Sleep(ctx, time.Millisecond) == nil {
+				_, _ = c.nodes[name].increment(ctx, "key="+strings.Repeat("x", applyBatchBytes), AllSites) // The logs show the outcome.
+			}
+		})
+	}
+	var lastIndex uint64
+	c.waitUntil("the three slow replicas lack an entry, and have no room for it", func() bool {
+		fast.inspect(func(r *replica) { lastIndex = r.log.getLastIndex() })
+		return !slices.ContainsFunc(slowNames, func(name string) (canAcknowledge bool) {
+			c.nodes[name].inspect(func(r *replica) {
+				canAcknowledge = r.countBacklogBytes() < r.getUnappliedLimit() || r.log.getLastIndex() >= lastIndex
+			})
+			return canAcknowledge
+		})
+	})
+	testenv.ExpectBugIf(t, "E17", fast.getStatus().AppliedIndex < lastIndex, "entry %d waits for the witness", lastIndex)
+
+	c.nodes["witness-1"].applyDelay.Store(0)
+	c.waitUntil("the witness alone ends the wait", func() bool { return fast.getStatus().AppliedIndex >= lastIndex })
 }

@@ -252,3 +252,21 @@ func TestKnownMapIsCompleteOnlyIfEveryGatewayHasReadIt(t *testing.T) {
 	f.StartNode("west-gateway-1")
 	require.False(t, member.IsKnownMapComplete(f.ctx, member.GetMap()))
 }
+
+func TestRestoreVerifiesNoKeyByASavedMap(t *testing.T) {
+	f, backupDirectory := newAccessFixture(t), t.TempDir()
+	key := f.CreateUser("alice")
+	_, err := f.client.BackUpMetadata(f.ctx, backupDirectory)
+	require.NoError(t, err)
+	later := f.CreateUser("bob")
+	f.waitUntil(func(c *assert.CollectT) {
+		saved, err := os.ReadFile(filepath.Join(f.GetConfig("east-gateway-1").DataDirectory, "known-map"))
+		require.NoError(c, err)
+		assert.Contains(c, string(saved), later.Id)
+	})
+	f.eraseNodes("metadata")
+	f.restoreAllGroups(backupDirectory)
+	restored := f.GetGateway("east").Objects.Member.GetMap().GetAccessKey(key.Id)
+	require.True(t, restored.GetIsSuspended())
+	require.False(t, restored.IsVerified)
+}

@@ -8,4 +8,4 @@
 
 **Fix.** A tenth of the normal weight: see [task-weight.md](../task-weight.md), which also has what remains.
 
-**Test.** `TestTaskGetsAShareOfABusyCore` compares two CPU times on one core. `TestTasksSessionKeepsItsShareWithoutCgroups`.
+**Test.** `TestTaskGetsAShareOfABusyCore` compares two CPU times on one core. `TestTasksSessionKeepsItsShareWithoutCgroups`. `TestKnownBugTaskWithoutCgroupsHasIdlePriority` shows the policy that remains.

@@ -24,8 +24,18 @@ a run in which the last writes stored their copies and were never proposed. Two 
   So the option restores no write and detects only some losses, and every mutation would wait for its gateway's disk.
 - A replica that no running peer vouches for waited for all five. That cannot help if all five are rolled back, and one dead node then stops a restart: `TestFullRestartWithOneNodeDown` and two other tests failed.
 
+**Why no further fix exists.** Take two runs that end in a power loss. In one, a DELETE or PUT was confirmed and the disks then lost it. In the other it was never proposed. If all disks lose their last half second, both leave the same bytes everywhere.
+Any rule that serves the old value in the second run serves it in the first, and one that refuses in both ends every restart after a power loss. These remaining options were reasoned, and not built:
+
+| Option | Why it fails |
+| --- | --- |
+| Link the kept copies by their labels after a gap | A label does not say whether its write was confirmed, or refused with 412. A lost DELETE, tagging or completion leaves no copy |
+| Answer 503 for the keys of kept copies until a salvage | Every power loss under load would block the keys that were in flight, and their listings, until an operator acts. It misses the same requests, and all if the storage disks are old too |
+| Report `degraded` while copies are kept | The answers stay wrong, and an ordinary power loss gives the same report |
+| Confirm a write only after the storage nodes have saved its mark | Each write waits for another sync and round trip, and the same accident rolls those disks back |
+
 The fifth replica is protected only for entries that it knew to be committed: a longer log is normal after a power loss. An append does not show the conflict if
 the rolled-back group repeats the term of that entry.
 
 **Test.** `TestRollbackAfterEveryMarkKeepsTheCopiesForSalvage`, `TestRolledBackGroupHaltsAndKeepsAnIntactReplica` and `TestOnlyARestartOfMostReplicasIsAGap`.
-`TestRollbackAfterEveryMarkLosesAWrite` shows the rest. `test/model/rollback.pml` checks both rules, and led to [N189](n189-replica-verified-too-early.md).
+`TestKnownBugRollbackAfterEveryMarkLosesAWrite` shows the rest. `test/model/rollback.pml` checks both rules, and led to [N189](n189-replica-verified-too-early.md).

@@ -28,4 +28,4 @@ On NFS and similar file systems, a change counts as 15 minutes later than its ct
 
 Still unseen are an image that differs only deep in its tree and not in its packages, one that arrives with an empty data directory, and a server's clock that is over 15 minutes behind.
 
-**Test.** `TestReuseOnTheHostNeedsTheAnswerOfEachNode`, `TestReuseOnTheHostComparesEachNodesOwnClock`, `TestReplacedSystemWithEarlierTimesIsFound`, and `TestChangeOnAFileSystemWithFixedTimesIsFound` and `TestChangeOnAFileServerIsNotDatedByItsClock`, which mock the file system's type.
+**Test.** `TestReuseOnTheHostNeedsTheAnswerOfEachNode`, `TestReuseOnTheHostComparesEachNodesOwnClock`, `TestReplacedSystemWithEarlierTimesIsFound`, and `TestChangeOnAFileSystemWithFixedTimesIsFound` and `TestChangeOnAFileServerIsNotDatedByItsClock`, which mock the file system's type. `TestKnownBugReplacedRootWithEarlierTimesIsMissed` shows the first two unseen cases.

@@ -65,3 +65,32 @@ func TestLookupReportsAnEarlierCopyOfTheOpenFile(t *testing.T) {
 	require.Len(t, matches.Records, 2)
 	require.Len(t, matches.Warnings, 1)
 }
+
+// The removed file is not open, and a new process knows nothing of it. So only the step under test can notice the removal.
+func TestEachStepNoticesTheRemovalOfAnOldFile(t *testing.T) {
+	for _, step := range []string{"lookup", "stop", "new file"} {
+		t.Run(step, func(t *testing.T) {
+			directory := t.TempDir()
+			l := openLog(t, directory, DefaultCapacityBytes)
+			l.Append(&auditpb.Record{Operation: "DeleteObject", Bucket: "runs", Key: "earlier"}, false)
+			require.NoError(t, l.Close())
+			paths, err := filepath.Glob(filepath.Join(directory, "changes-*"))
+			require.NoError(t, err)
+			l = openLog(t, directory, DefaultCapacityBytes)
+			require.NoError(t, os.Remove(paths[0]))
+			switch step {
+			case "stop":
+				require.NoError(t, l.Close())
+				l = openLog(t, directory, DefaultCapacityBytes)
+			case "new file":
+				l.Append(&auditpb.Record{Operation: "DeleteObject", Bucket: "runs", Key: "later"}, false)
+				require.NoError(t, l.flush())
+				l = openLog(t, directory, DefaultCapacityBytes) // As after a crash.
+			}
+			matches, err := l.FindRecords(t.Context(), &auditpb.Query{Bucket: "runs", IsPrefix: true, Limit: 10})
+			require.NoError(t, err)
+			require.Len(t, matches.Warnings, 1)
+			require.Contains(t, matches.Warnings[0], "moved or deleted")
+		})
+	}
+}

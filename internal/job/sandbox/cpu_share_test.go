@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // The test compares two CPU times on one core, so other load on that core changes nothing.
@@ -74,4 +76,14 @@ func TestTasksSessionKeepsItsShareWithoutCgroups(t *testing.T) {
 	// The new session shows that the watchdog has made a check.
 	s.requireOutput(`setsid -w sh -c 'until grep -q "nice 19" /proc/$$/autogroup; do sleep 0.05; done'
 		until grep -q "nice 10" /proc/$$/autogroup; do sleep 0.05; done`, "")
+}
+
+// SCHED_IDLE has a weight of 3 against 1,024. Without automatic scheduler groups, no other weight applies.
+func TestKnownBugTaskWithoutCgroupsHasIdlePriority(t *testing.T) {
+	t.Parallel()
+	s := newFixture(t, Config{DisableCgroups: true}).newSandbox(Spec{})
+	var policy strings.Builder
+	_, err := s.RunTask(t.Context(), Task{Command: `read -ra fields </proc/$$/stat; echo "${fields[40]}"`, Stdout: &policy})
+	require.NoError(t, err)
+	testenv.ExpectBugIf(t, "E19", policy.String() == fmt.Sprintln(unix.SCHED_IDLE), "the task's policy is SCHED_IDLE")
 }

@@ -1,12 +1,16 @@
 package sandbox
 
 import (
+	"errors"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mobula-store/mobula/internal/imagefile"
+	"github.com/mobula-store/mobula/internal/testenv"
 )
 
 // startChangeFinder stands for the start of a node. It returns its FindHostChange.
@@ -68,4 +72,36 @@ func TestChangeOnAFileServerIsNotDatedByItsClock(t *testing.T) {
 	change := findChange()
 	require.False(t, change.Before(result))
 	require.Equal(t, change, findChange())
+}
+
+// Both images of the root precede the result. The switch of a link above the host's directories stands for a boot from the other.
+func TestKnownBugReplacedRootWithEarlierTimesIsMissed(t *testing.T) {
+	originalHost, originalSystem := imagefile.HostPatterns, systemPatterns
+	t.Cleanup(func() { imagefile.HostPatterns, systemPatterns = originalHost, originalSystem })
+	for name, hasEmptyDataDirectory := range map[string]bool{"same packages": false, "empty data directory": true} {
+		t.Run(name, func(t *testing.T) {
+			images, config := t.TempDir(), Config{Directory: t.TempDir()}
+			root := images + "/root"
+			for _, image := range []string{"old", "new"} {
+				require.NoError(t, os.MkdirAll(images+"/"+image+"/usr/bin", 0o700))
+				require.NoError(t, os.WriteFile(images+"/"+image+"/usr/bin/tool", []byte(image), 0o600))
+			}
+			require.NoError(t, errors.Join(os.WriteFile(images+"/packages", nil, 0o600), os.Symlink("old", root)))
+			imagefile.HostPatterns, systemPatterns = []string{root + "/usr"}, []string{images + "/packages"}
+			resultTime := startChangeFinder(t, config)()
+			if hasEmptyDataDirectory {
+				config.Directory, systemPatterns = t.TempDir(), imagefile.HostPatterns
+			}
+			newImage, err := findTreeChange(images+"/new/usr", nil, time.Now())
+			require.NoError(t, err)
+			resultTime = selectLaterTime(resultTime, newImage.lastChange)
+
+			require.NoError(t, errors.Join(os.Remove(root), os.Symlink("new", root)))
+			tool, err := os.ReadFile(root + "/usr/bin/tool")
+			require.NoError(t, err)
+			require.Equal(t, "new", string(tool))
+			change := startChangeFinder(t, config)()
+			testenv.ExpectBugIf(t, "E8", !change.After(resultTime), "the last change is dated %v, which does not follow the old tool's result", change)
+		})
+	}
 }
