@@ -10,4 +10,7 @@
 A wrong answer is worse than a refusal that names its cause, and only a parser for each language could tell the two lines apart.
 The same tester showed the reverse: a comment with the title as a variable makes the title pass for the header.
 
-**Test.** `TestKnownBugCommentCountsAsAUseOfASheetsVariable`. `TestTitleIsFoundThroughTheScriptsAmongTheAssets` has the here-document.
+**Partial fix** of that reverse. What follows `#` or `//` now counts for a refusal, and never against one, so a misjudged line cannot cause a wrong answer.
+The cost is a refusal if a script names the header only there, and also uses the first row's value as a variable. Without the comment it was refused before. Block comments and docstrings still count both ways.
+
+**Test.** `TestKnownBugCommentCountsAsAUseOfASheetsVariable`. `TestTitleIsFoundThroughTheScriptsAmongTheAssets` has the here-document and the line comments.

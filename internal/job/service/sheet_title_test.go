@@ -16,14 +16,15 @@ func TestTitleIsFoundThroughTheScriptsAmongTheAssets(t *testing.T) {
 	f := newFixture(t, startCluster(t, 1))
 	f.putObjects(map[string]string{
 		"tools/count.sh": `echo "$gene"`, "tools/run.sh": `bash "$(dirname "$0")/count.sh"`, "tools/empty.sh": "", "tools/row.sh": `A=1; echo "$A $gene"`,
-		"tools/header.sh": "cat <<END\n##gene=$gene\nEND", "tools/usage.sh": "# needs $gene\nA=1; echo $A",
+		"tools/header.sh": "cat <<END\n##gene=$gene\nEND", "tools/usage.sh": "# needs $gene\ntrue",
+		"tools/comment.sh": "# formerly $Cohort2027\necho $gene # or $Cohort2027",
 	})
 	newSpec := func(sheet, script string) api.JobSpec {
 		spec := f.newTableSpec(sheet, mapPhase("./tools/"+script))
 		spec.Assets = []api.Asset{{URL: f.getURL("tools/")}}
 		return spec
 	}
-	for _, script := range []string{"count.sh", "run.sh", "header.sh"} {
+	for _, script := range []string{"count.sh", "run.sh", "header.sh", "comment.sh"} {
 		_, err := f.jobs.SubmitJob(t.Context(), f.user, &api.SubmitRequest{Spec: newSpec(titledSheet, script)})
 		require.ErrorContains(t, err, "gene, may be the header below the title Cohort2027")
 	}
@@ -59,7 +60,7 @@ func TestKnownBugTitleAboveAColumnThatOnlyAScriptReads(t *testing.T) {
 func TestKnownBugCommentCountsAsAUseOfASheetsVariable(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, startCluster(t, 1))
-	f.putObjects(map[string]string{"tools/valid.sh": "# $A is obsolete\ntrue", "tools/titled.sh": "# formerly $Cohort2027\necho $gene"})
+	f.putObjects(map[string]string{"tools/valid.sh": "# $A is obsolete\ntrue", "tools/titled.sh": ": <<'END'\nformerly $Cohort2027\nEND\necho $gene"})
 	isAccepted := func(sheet, script string) bool {
 		spec := f.newTableSpec(sheet, mapPhase("./tools/"+script))
 		spec.Assets = []api.Asset{{URL: f.getURL("tools/")}}

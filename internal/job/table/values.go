@@ -94,6 +94,8 @@ func CheckGroupColumn(sheet, name string) error {
 
 var errScanStopped = errors.New("the scan was stopped")
 
+var lineCommentPattern = regexp.MustCompile(`(?m)(^|[ \t])(#|//).*`)
+
 // usesVariable reports whether commands expand name, or read it as in ENVIRON["name"], getenv("name") and printenv name.
 func usesVariable(commands, name string) bool {
 	return regexp.MustCompile(`(\$\{?[#!]?|(?i:env(iron)?(\.get)?)[\[({. ]\\?["']?)` + regexp.QuoteMeta(name) + `\b`).MatchString(commands)
@@ -110,7 +112,8 @@ func CheckTitle(sheet, commands string) (isUndecided bool, err error) {
 		} else if len(lines) < 3 {
 			return nil
 		}
-		usesHeader := usesVariable(commands, lines[0])
+		// What may be a comment counts for a refusal, and never against one.
+		usesHeader := usesVariable(lineCommentPattern.ReplaceAllString(commands, ""), lines[0])
 		if isUsed := usesVariable(commands, lines[1]) && !usesHeader; !isUsed && !strings.HasPrefix(lines[2], URLScheme) {
 			isUndecided = !usesHeader
 			return errScanStopped
