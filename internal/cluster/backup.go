@@ -138,6 +138,12 @@ func amendBackup(batch *pebble.Batch, encoded []byte) error {
 
 // EncodeAmendmentCommand returns the command that applies amendment to a control group which continues from an old replica.
 func EncodeAmendmentCommand(amendment *clusterpb.BackupAmendment) ([]byte, error) {
+	amendment = proto.CloneOf(amendment)
+	for _, row := range amendment.Known.GetRows() {
+		if row.GetBucket() != nil && amendment.KeepsLaterBuckets {
+			amendment.KnownBuckets = append(amendment.KnownBuckets, row)
+		}
+	}
 	encoded, err := amendment.MarshalVT()
 	if err != nil {
 		return nil, err

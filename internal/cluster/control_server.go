@@ -194,9 +194,12 @@ func (s *ControlServer) handleReadMap(ctx context.Context, _ rpc.NodeID, cursor 
 		return nil, err
 	}
 	var delta *clusterpb.MapDelta
-	err = group.Read(ctx, func(*pebble.DB) error {
-		delta = s.machine.buildDelta(cursor)
-		return nil
+	var amendment *clusterpb.BackupAmendment
+	err = group.Read(ctx, func(database *pebble.DB) (err error) {
+		if delta = s.machine.buildDelta(cursor); delta.Version == 0 {
+			amendment, err = loadSavedAmendment(database)
+		}
+		return err
 	})
 	if err != nil || delta.Version > 0 {
 		return delta, err
@@ -205,7 +208,11 @@ func (s *ControlServer) handleReadMap(ctx context.Context, _ rpc.NodeID, cursor 
 	if config.Administrator == nil {
 		return nil, rpc.Errorf(rpc.NotReady, "the cluster is not initialized, and node %q has no %s", s.member.self.Name, AdministratorFileName)
 	}
-	if _, err := s.propose(ctx, &clusterpb.Command{Id: []byte(rand.Text()), InitialRows: config.buildInitialRows()}); err != nil {
+	rows := config.buildInitialRows()
+	if amendment != nil {
+		rows = adaptInitialRows(rows, amendment, s.member.transport.GetHighestActiveVersion())
+	}
+	if _, err := s.propose(ctx, &clusterpb.Command{Id: []byte(rand.Text()), InitialRows: rows}); err != nil {
 		return nil, err
 	}
 	return s.machine.buildDelta(cursor), nil

@@ -41,6 +41,24 @@ func saveAmendment(batch *pebble.Batch, amendment *clusterpb.BackupAmendment) er
 	return batch.Set([]byte(accessAmendmentKey), encoded, nil)
 }
 
+// loadSavedAmendment returns nil unless a restore has continued an empty map.
+func loadSavedAmendment(reader pebble.Reader) (*clusterpb.BackupAmendment, error) {
+	encoded, exists, err := getValue(reader, []byte(accessAmendmentKey))
+	if err != nil || !exists {
+		return nil, err
+	}
+	amendment := &clusterpb.BackupAmendment{}
+	return amendment, amendment.UnmarshalVT(encoded)
+}
+
+// adaptInitialRows gives the rows of a new cluster the format version and the buckets of a restored one. It precedes
+// their command, so that a replica of version 4 applies the same rows.
+func adaptInitialRows(rows []*clusterpb.Row, amendment *clusterpb.BackupAmendment, activeVersion uint32) []*clusterpb.Row {
+	settings := rows[0].GetSettings()
+	settings.ActiveVersion = min(settings.ActiveVersion, max(activeVersion, amendment.ActiveVersion))
+	return append(rows, listLaterBuckets(new(Map).applyRows(1, rows), new(Map).applyRows(0, amendment.KnownBuckets))...)
+}
+
 // amendInitialRows does nothing unless saveAmendment has run.
 func (s *stateMachine) amendInitialRows(batch *pebble.Batch, commandVersion uint32) error {
 	encoded, exists, err := getValue(batch, []byte(knownNodesKey))
@@ -56,11 +74,12 @@ func (s *stateMachine) amendInitialRows(batch *pebble.Batch, commandVersion uint
 	if err := errors.Join(batch.Delete([]byte(knownNodesKey), nil), s.writeRows(batch, s.working.version, rows)); err != nil {
 		return err
 	}
-	if encoded, exists, err = getValue(batch, []byte(accessAmendmentKey)); err != nil || !exists {
+	amendment, err := loadSavedAmendment(batch)
+	if err != nil || amendment == nil {
 		return err
 	}
-	amendment := &clusterpb.BackupAmendment{Known: delta}
-	if err := errors.Join(amendment.UnmarshalVT(encoded), batch.Delete([]byte(accessAmendmentKey), nil)); err != nil {
+	amendment.Known = delta
+	if err := batch.Delete([]byte(accessAmendmentKey), nil); err != nil {
 		return err
 	}
 	return s.amendAccess(batch, amendment)

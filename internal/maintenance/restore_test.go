@@ -180,6 +180,7 @@ func TestEmptiedMetadataStopsAndARestoreReusesNoID(t *testing.T) {
 			require.NoError(t, f.client.SetVersioning(f.ctx, bucketName, client.VersioningEnabled))
 			f.restartNodes(clusterpb.Role_ROLE_UNSPECIFIED, func(name, directory string) {
 				require.NoError(t, os.RemoveAll(filepath.Join(directory, "consensus")))
+				require.NoError(t, os.RemoveAll(filepath.Join(directory, "known-map")))
 				for _, file := range []string{"marks-0", "marks-1"} {
 					if !hasMarks {
 						require.NoError(t, os.RemoveAll(filepath.Join(directory, file)))
@@ -197,16 +198,31 @@ func TestEmptiedMetadataStopsAndARestoreReusesNoID(t *testing.T) {
 	}
 }
 
-func TestShardsKeepTheBucketsOfAnEmptiedControlGroup(t *testing.T) {
+// newFixtureWithEmptiedControlGroup restarts the nodes of role, which lose the control group and their saved map.
+func newFixtureWithEmptiedControlGroup(t *testing.T, role clusterpb.Role) *fixture {
 	f := newFixture(t, nodetest.Options{ShardCount: 1}, maintenance.Config{Disabled: true})
 	f.putObject("key", []byte("data"))
 	f.waitForMarks()
 	require.NoError(t, f.client.SetVersioning(f.ctx, bucketName, client.VersioningEnabled))
-	f.restartNodes(clusterpb.Role_ROLE_METADATA, func(_, directory string) {
-		require.NoError(t, os.RemoveAll(filepath.Join(directory, "consensus", "group-0")))
+	f.restartNodes(role, func(_, directory string) {
 		// The shard's database is flushed, so it needs no log.
-		require.NoError(t, os.RemoveAll(filepath.Join(directory, "consensus", "log")))
+		for _, path := range []string{"known-map", "consensus/group-0", "consensus/log"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(directory, path)))
+		}
 	})
+	return f
+}
+
+func TestRestoreWithoutABackupKeepsTheKnownBuckets(t *testing.T) {
+	f := newFixtureWithEmptiedControlGroup(t, clusterpb.Role_ROLE_METADATA)
+	require.Zero(t, f.restoreMetadata().KeptCount)
+	_, err := f.client.HeadObject(f.ctx, bucketName, "key")
+	require.NoError(t, err)
+	f.putObject("later", []byte("data"))
+}
+
+func TestShardsKeepTheBucketsOfAnEmptiedControlGroup(t *testing.T) {
+	f := newFixtureWithEmptiedControlGroup(t, clusterpb.Role_ROLE_UNSPECIFIED)
 	require.Zero(t, f.restoreMetadata().KeptCount)
 	require.Nil(t, f.objects.Member.GetMap().GetBucket(bucketName))
 	f.collectGarbage()

@@ -2392,8 +2392,10 @@ type BackupAmendment struct {
 	ActiveVersion uint32 `protobuf:"varint,6,opt,name=active_version,json=activeVersion,proto3" json:"active_version,omitempty"`
 	// Since format version 5: known has every change that a gateway has confirmed.
 	IsKnownComplete bool `protobuf:"varint,316,opt,name=is_known_complete,json=isKnownComplete,proto3" json:"is_known_complete,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The buckets of known, for the initial rows of an empty map, which saves this field and not those rows. So does version 4.
+	KnownBuckets  []*Row `protobuf:"bytes,317,rep,name=known_buckets,json=knownBuckets,proto3" json:"known_buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BackupAmendment) Reset() {
@@ -2473,6 +2475,13 @@ func (x *BackupAmendment) GetIsKnownComplete() bool {
 		return x.IsKnownComplete
 	}
 	return false
+}
+
+func (x *BackupAmendment) GetKnownBuckets() []*Row {
+	if x != nil {
+		return x.KnownBuckets
+	}
+	return nil
 }
 
 var File_internal_cluster_clusterpb_control_proto protoreflect.FileDescriptor
@@ -2657,7 +2666,7 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"urgentOnly\"v\n" +
 	"\rWatchResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x03map\x129\n" +
-	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"\xc7\x02\n" +
+	"\bliveness\x18\x02 \x01(\v2\x1d.mobula.cluster.LivenessDeltaR\bliveness\"\x82\x03\n" +
 	"\x0fBackupAmendment\x12.\n" +
 	"\x05known\x18\x01 \x01(\v2\x18.mobula.cluster.MapDeltaR\x05known\x12.\n" +
 	"\x13keeps_later_buckets\x18\x02 \x01(\bR\x11keepsLaterBuckets\x12#\n" +
@@ -2665,7 +2674,8 @@ const file_internal_cluster_clusterpb_control_proto_rawDesc = "" +
 	"\boperator\x18\x04 \x01(\v2\x1a.mobula.cluster.CreateUserR\boperator\x12#\n" +
 	"\rneeds_salvage\x18\x05 \x01(\bR\fneedsSalvage\x12%\n" +
 	"\x0eactive_version\x18\x06 \x01(\rR\ractiveVersion\x12+\n" +
-	"\x11is_known_complete\x18\xbc\x02 \x01(\bR\x0fisKnownComplete*\x8b\x01\n" +
+	"\x11is_known_complete\x18\xbc\x02 \x01(\bR\x0fisKnownComplete\x129\n" +
+	"\rknown_buckets\x18\xbd\x02 \x03(\v2\x13.mobula.cluster.RowR\fknownBuckets*\x8b\x01\n" +
 	"\bSlowness\x12\x11\n" +
 	"\rSLOWNESS_NONE\x10\x00\x12\x14\n" +
 	"\x10SLOWNESS_DELAYED\x10\x01\x12\x11\n" +
@@ -2779,11 +2789,12 @@ var file_internal_cluster_clusterpb_control_proto_depIdxs = []int32{
 	21, // 50: mobula.cluster.WatchResponse.liveness:type_name -> mobula.cluster.LivenessDelta
 	4,  // 51: mobula.cluster.BackupAmendment.known:type_name -> mobula.cluster.MapDelta
 	6,  // 52: mobula.cluster.BackupAmendment.operator:type_name -> mobula.cluster.CreateUser
-	53, // [53:53] is the sub-list for method output_type
-	53, // [53:53] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	3,  // 53: mobula.cluster.BackupAmendment.known_buckets:type_name -> mobula.cluster.Row
+	54, // [54:54] is the sub-list for method output_type
+	54, // [54:54] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_clusterpb_control_proto_init() }

@@ -2444,6 +2444,20 @@ func (m *BackupAmendment) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KnownBuckets) > 0 {
+		for iNdEx := len(m.KnownBuckets) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.KnownBuckets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x13
+			i--
+			dAtA[i] = 0xea
+		}
+	}
 	if m.IsKnownComplete {
 		i--
 		if m.IsKnownComplete {
@@ -3608,6 +3622,12 @@ func (m *BackupAmendment) SizeVT() (n int) {
 	}
 	if m.IsKnownComplete {
 		n += 3
+	}
+	if len(m.KnownBuckets) > 0 {
+		for _, e := range m.KnownBuckets {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9079,6 +9099,40 @@ func (m *BackupAmendment) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsKnownComplete = bool(v != 0)
+		case 317:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownBuckets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownBuckets = append(m.KnownBuckets, &Row{})
+			if err := m.KnownBuckets[len(m.KnownBuckets)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
