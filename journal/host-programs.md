@@ -51,7 +51,7 @@ Three kinds of process would have made the main job pay:
 | --- | --- |
 | A fork of a shell server | It has the rule in its filter. With delegated programs it opens nothing for reading: the `bash` command had stops in a sandbox's first three tasks, and none later |
 | A persistent process | It is not traced, but its stage has first run in a traced process. Before each result the runner looks again at the host's files that such programs have opened, other than libraries. The main job has none |
-| A worker | It opens its input in each task, and cannot lose a filter. Once 1,000 such stops have cost more than its start, a worker without the filter replaces it, and the runner looks at all recorded files again after its first task. Tasks of over 20 ms keep the stops |
+| A worker | It opens its input in each task, and cannot lose a filter. Once 200 or more such stops have cost more than its start, a worker without the filter replaces it, and the runner looks at all recorded files again after its first task. Tasks of over 20 ms keep the stops. Of the workers that a node starts within 3 s, only the first has the filter at all |
 
 CPU time of runner and programs in µs, `BenchmarkTasks`, two alternating runs of 300 tasks on one core at a load average of 150:
 
@@ -64,7 +64,13 @@ CPU time of runner and programs in µs, `BenchmarkTasks`, two alternating runs o
 | `bash_files`, with new processes | 10,324, 10,517 | 9,841, 10,400 |
 | `python`, about 70 opens | 20,493, 19,464 | 24,260, 23,933 |
 
-Only the last row is beyond the noise. **Still missed:** binary data that differs between nodes; a module that one node finds in another directory; text beyond 64 MiB; and a file that only an untraced process opens.
+Only the last row is beyond the noise.
+
+**Wrong guess.** At first every worker had the filter, and a stop was counted as 50 µs. `bench job --command python` with 30,000 inputs on five cores then took 8.7, 8.0 and 8.3 s instead of 8.1, 7.2 and 7.3,
+with 90 µs more in the runner for each task. An earlier replacement only traded stops for a second import of numpy in every sandbox. So one observed worker now stands for those that start with it.
+The `bash` command took 4.6, 4.0 and 4.2 s instead of 4.3, 4.0 and 4.4.
+
+**Still missed:** binary data that differs between nodes; a module that one node finds in another directory; text beyond 64 MiB; and a file that only an untraced process opens.
 
 ## Cost of the programs' digests
 

@@ -39,9 +39,11 @@ const (
 	openedFilePrefix = "file "
 
 	// openStopCost is what one stop adds to a worker's task.
-	openStopCost = 50 * time.Microsecond
+	openStopCost = 200 * time.Microsecond
 	// A worker is never replaced for fewer than minWorkerStopCount stops.
-	minWorkerStopCount = 1000
+	minWorkerStopCount = 200
+	// observedStartLifetime covers the time in which a node starts a job's workers.
+	observedStartLifetime = 3 * time.Second
 )
 
 // generatedFilePattern selects the indexes of all that is installed, and the records of packages. Programs read those of
@@ -247,6 +249,25 @@ func (w *workerProcess) endOpenObservation() bool {
 	if t.skipsOpens || !w.hasShortTasks || t.ownOpenCount < max(minWorkerStopCount, int(w.startDuration/openStopCost)) {
 		return false
 	}
-	t.skipsOpens = true
+	t.hasReplacedWorker = true
 	return true
+}
+
+// observedStarts has, by command, when a job's worker with stops at its opens has last started on this node.
+type observedStarts struct {
+	mutex sync.Mutex
+	times map[string]time.Time
+}
+
+// coverStart reports whether such a start stands for one that happens now. If not, isCertain makes this the latest.
+func (o *observedStarts) coverStart(command string, isCertain bool) (isCovered bool) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if isCovered = time.Since(o.times[command]) < observedStartLifetime; !isCovered && isCertain {
+		if o.times == nil {
+			o.times = map[string]time.Time{}
+		}
+		o.times[command] = time.Now()
+	}
+	return isCovered
 }

@@ -125,6 +125,26 @@ func TestKnownBugBinaryDataOfTheHostIsNotCompared(t *testing.T) {
 	testenv.ExpectBugIf(t, "N927", len(takeToolFiles(s.Sandbox)) == 0, "the scheduler gets no digest of a file that a task has read")
 }
 
+func TestWorkersThatStartTogetherShareOneObservation(t *testing.T) {
+	t.Parallel()
+	f := newToolFixture(t, map[string]string{"module.py": "version = '1'\n"})
+	files := f.manager.NewJobFiles()
+	defer files.Release()
+	command := fmt.Sprintf("PYTHONPATH=%s START='import module' %s", f.toolDirectory, workerCommand)
+	countReports := func() int {
+		w := f.newWorker(Spec{JobFiles: files})
+		w.command = command
+		w.requireSuccess((*testWorker).runAlone, "pass")
+		return len(takeToolFiles(w.Sandbox))
+	}
+	require.Equal(t, 1, countReports())
+	require.Contains(t, files.observedStarts.times, command)
+	files.observedStarts.times[command] = time.Now().Add(time.Hour)
+	require.Zero(t, countReports())
+	files.observedStarts.times[command] = time.Now().Add(-observedStartLifetime)
+	require.Equal(t, 1, countReports())
+}
+
 func TestWorkerWithoutStopsReportsAChangedModule(t *testing.T) {
 	t.Parallel()
 	f := newToolFixture(t, map[string]string{"module.py": "version = '1'\n"})

@@ -48,7 +48,9 @@ type hostProgramTracker struct {
 	residentPaths map[string]bool
 	// ownOpenCount counts the stops at other files than the host's.
 	ownOpenCount int
-	// skipsOpens is set by endOpenObservation, and hasUnobservedStart from each later start of a process until the next result.
+	// hasReplacedWorker is set by endOpenObservation.
+	hasReplacedWorker bool
+	// skipsOpens is set for a worker without stops, and hasUnobservedStart from its start until the next result.
 	skipsOpens, hasUnobservedStart bool
 	// err ends the runner, since a program without a digest could be any.
 	err error

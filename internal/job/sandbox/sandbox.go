@@ -245,6 +245,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		request.Command, runner.command = []byte(task.Command), task.Command
 	}
 	request.IsWorker, runner.onWorkerStart = s.spec.IsWorker && !request.IsInit, task.OnWorkerStart
+	if request.IsWorker && len(request.Batch) == 0 {
+		request.SkipsOpens = s.spec.JobFiles.observedStarts.coverStart(task.Command, !s.HasWorker())
+	}
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
 	}

@@ -27,6 +27,8 @@ type JobFiles struct {
 	name           string
 	referenceCount atomic.Int64
 
+	observedStarts observedStarts
+
 	// lock is held while the files are prepared, and guards the fields below.
 	lock       chan struct{}
 	isPrepared bool

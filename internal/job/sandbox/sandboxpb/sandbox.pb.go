@@ -348,8 +348,10 @@ type Request struct {
 	Sources []*FileSource `protobuf:"bytes,54,rep,name=sources,proto3" json:"sources,omitempty"`
 	// Other tasks have used up the node's budget for enlarged pipes.
 	KeepsDefaultPipes bool `protobuf:"varint,55,opt,name=keeps_default_pipes,json=keepsDefaultPipes,proto3" json:"keeps_default_pipes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A worker that starts for this task needs no stops at its opens, since another one on the node has just had them.
+	SkipsOpens    bool `protobuf:"varint,56,opt,name=skips_opens,json=skipsOpens,proto3" json:"skips_opens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Request) Reset() {
@@ -490,6 +492,13 @@ func (x *Request) GetSources() []*FileSource {
 func (x *Request) GetKeepsDefaultPipes() bool {
 	if x != nil {
 		return x.KeepsDefaultPipes
+	}
+	return false
+}
+
+func (x *Request) GetSkipsOpens() bool {
+	if x != nil {
+		return x.SkipsOpens
 	}
 	return false
 }
@@ -1140,7 +1149,7 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"\x0ehas_hard_links\x18) \x01(\bR\fhasHardLinks\x12)\n" +
 	"\x10core_description\x18* \x01(\fR\x0fcoreDescription\x12\x1e\n" +
 	"\vmax_core_id\x18+ \x01(\rR\tmaxCoreId\x122\n" +
-	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\xe5\x04\n" +
+	"\x15allows_damaged_inputs\x18( \x01(\bR\x13allowsDamagedInputs\"\x86\x05\n" +
 	"\aRequest\x12\x18\n" +
 	"\acommand\x18\x01 \x01(\fR\acommand\x12\x17\n" +
 	"\ais_init\x18\x02 \x01(\bR\x06isInit\x12\x1b\n" +
@@ -1159,7 +1168,9 @@ const file_internal_job_sandbox_sandboxpb_sandbox_proto_rawDesc = "" +
 	"isRowInput\x12\x1d\n" +
 	"\tvariables\x18\xeb\x03 \x03(\tR\tvariables\x124\n" +
 	"\asources\x186 \x03(\v2\x1a.mobula.sandbox.FileSourceR\asources\x12.\n" +
-	"\x13keeps_default_pipes\x187 \x01(\bR\x11keepsDefaultPipes\"8\n" +
+	"\x13keeps_default_pipes\x187 \x01(\bR\x11keepsDefaultPipes\x12\x1f\n" +
+	"\vskips_opens\x188 \x01(\bR\n" +
+	"skipsOpens\"8\n" +
 	"\n" +
 	"FileSource\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x16\n" +

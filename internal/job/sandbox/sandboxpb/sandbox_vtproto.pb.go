@@ -383,6 +383,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd0
 	}
+	if m.SkipsOpens {
+		i--
+		if m.SkipsOpens {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.KeepsDefaultPipes {
 		i--
 		if m.KeepsDefaultPipes {
@@ -1340,6 +1352,9 @@ func (m *Request) SizeVT() (n int) {
 		}
 	}
 	if m.KeepsDefaultPipes {
+		n += 3
+	}
+	if m.SkipsOpens {
 		n += 3
 	}
 	if m.IsRowInput {
@@ -2772,6 +2787,26 @@ func (m *Request) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepsDefaultPipes = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsOpens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsOpens = bool(v != 0)
 		case 490:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRowInput", wireType)
@@ -5754,6 +5789,26 @@ func (m *Request) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepsDefaultPipes = bool(v != 0)
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsOpens", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsOpens = bool(v != 0)
 		case 490:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsRowInput", wireType)
