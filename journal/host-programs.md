@@ -68,6 +68,8 @@ Only the last row is beyond the noise.
 
 **Wrong guess.** At first every worker had the filter, and a stop was counted as 50 µs. `bench job --command python` with 30,000 inputs on five cores then took 8.7, 8.0 and 8.3 s instead of 8.1, 7.2 and 7.3,
 with 90 µs more in the runner for each task. An earlier replacement only traded stops for a second import of numpy in every sandbox. So one observed worker now stands for those that start with it.
+With that, four alternating jobs took 6.6 to 7.3 s, and 5.8 to 6.8 s without any stops in workers, on a machine whose speed varied by as much.
+By calculation an observed worker costs about 0.6 s of CPU time for its stops and its second start: 4% of that job, and 2 to 3% of the full one on six nodes.
 The `bash` command took 4.6, 4.0 and 4.2 s instead of 4.3, 4.0 and 4.4.
 
 **Still missed:** binary data that differs between nodes; a module that one node finds in another directory; text beyond 64 MiB; and a file that only an untraced process opens.
