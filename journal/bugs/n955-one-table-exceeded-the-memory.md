@@ -21,5 +21,6 @@ On real processes, a dry run, a job with `--each` and a sheet of 40 globs gave t
 
 **N1091, the same for `--reuse` and `job retry`.** A model tester saw one reuse of 4 million results hold 1.7 GB. Those results now lie in the same kind of list, which moves to a file beyond 512 MiB, about a million results.
 A lookup took 5 µs of CPU time in memory, and 67 µs in a file, on a machine at a load average of 350. Blocks of 64 results took 89 µs. That cost is why the limit in memory is not lower.
+On real processes, 200,000 results with 4 KB of stderr each moved to a file of 23 MiB. The repetition reused exactly the 199,600 whose input was unchanged, with the right outputs, in 26 s. Its scheduler's peak was 1.5 GB.
 
 **Tests.** `TestReusableResultsBeyondTheirMemoryAreFoundInAFile`, `TestLargeKeyListStaysOutOfMemory`, `TestKeyListEqualsASortedSlice` and `TestGlobsWithOnePrefixTestOnlyTheirCandidates`.
