@@ -9,6 +9,7 @@
 **Fix.** The input fails if the declared lines are all blank, or end inside quotes. It also fails if they start with a blank line and the next record passes every test for a header, as with an uncounted blank line above a title.
 
 **Option that was not taken.** Skipping blank lines, or counting records. A user who has counted the physical lines, as the refusal of an ambiguous header asks, would get the first data row in every piece.
+Applying the last test without a blank line would catch an undeclared title too, but leave no declaration for a table whose first row has a word in a column of numbers.
 
 **Cost.** None in time. A table of text with an uncounted blank line above a title remains a wrong declaration that nothing can detect.
 
