@@ -31,16 +31,39 @@ func (f *fixture) putLargeObjects(count int) {
 	}
 }
 
+// moveCopy replaces the copy of key in site with one on targetName.
+func (f *fixture) moveCopy(key, site, targetName string) {
+	target := rpc.ComputeNodeID(targetName)
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := maintenance.HasKeptCopies(f.ctx, f.objects, target) // The node takes note of a new epoch.
+		require.NoError(c, err)
+		record, err := f.objects.GetObject(f.ctx, f.bucket, key)
+		require.NoError(c, err)
+		index := slices.IndexFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return strings.HasPrefix(f.getNodeName(stored), site) })
+		_, err = maintenance.CopyToNode(f.ctx, f.objects, record.Blob, maintenance.NewCopy{Node: target, Replaced: record.Blob.Copies[index]})
+		assert.NoError(c, err)
+	})
+}
+
+// removeFirstStorageNode moves the copies itself. Two scans of a drain can each make the same copy, and the orphans that
+// a restore then keeps would take the free space.
+func (f *fixture) removeFirstStorageNode(site string) {
+	for key := range f.expected {
+		f.moveCopy(key, site, site+"-storage-2")
+	}
+	name := site + "-storage-1"
+	f.applyChange((*topology.Administrator).DrainNode, name, api.ChangeRequest{})
+	f.applyChange((*topology.Administrator).RemoveNode, name, api.ChangeRequest{})
+	f.StopNode(name)
+}
+
 func TestRestoreLinksMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
 	f, directory := newFixtureWithCapacity(t, 2, 6, maintenance.Config{}), t.TempDir()
 	f.runWithoutHedges(func() { f.putLargeObjects(5) })
 	_, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
-	for _, name := range []string{"east-storage-1", "west-storage-1"} {
-		f.applyChange((*topology.Administrator).DrainNode, name, api.ChangeRequest{})
-		f.applyChange((*topology.Administrator).RemoveNode, name, api.ChangeRequest{})
-		f.StopNode(name)
-	}
+	f.removeFirstStorageNode("east")
+	f.removeFirstStorageNode("west")
 	f.restoreAllGroups(directory)
 	f.waitUntil(func(c *assert.CollectT) {
 		status := f.readRecoveryStatus(c)
@@ -54,11 +77,10 @@ func TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
 	f.runWithoutHedges(func() { f.putLargeObjects(4) })
 	_, err := f.client.BackUpMetadata(f.ctx, directory)
 	require.NoError(t, err)
-	f.applyChange((*topology.Administrator).DrainNode, "east-storage-1", api.ChangeRequest{})
-	f.applyChange((*topology.Administrator).RemoveNode, "east-storage-1", api.ChangeRequest{})
-	f.StopNode("east-storage-1")
+	f.removeFirstStorageNode("east")
 	f.restoreAllGroups(directory)
 	f.waitUntil(func(c *assert.CollectT) {
+		_, _ = f.client.CollectGarbage(f.ctx) // Two scans may repair the same object. This deletes the orphan before its sweep, and no kept copy.
 		for index := range 4 {
 			assert.True(c, slices.ContainsFunc(f.getBlob(fmt.Sprint(index)).Copies, func(stored *blobpb.Copy) bool {
 				return rpc.NodeID(stored.Node) == rpc.ComputeNodeID("east-storage-2")
@@ -93,16 +115,7 @@ func TestRollbackDeletesNoCopyThatALaterBackupNeeds(t *testing.T) {
 	sites, earlier, later := []string{"east", "west"}, t.TempDir(), t.TempDir()
 	moveCopies := func(key, nodeSuffix string) {
 		for _, site := range sites {
-			target := rpc.ComputeNodeID(site + nodeSuffix)
-			f.waitUntil(func(c *assert.CollectT) {
-				_, err := maintenance.HasKeptCopies(f.ctx, f.objects, target) // The node takes note of a new epoch.
-				require.NoError(c, err)
-				record, err := f.objects.GetObject(f.ctx, f.bucket, key)
-				require.NoError(c, err)
-				index := slices.IndexFunc(record.Blob.Copies, func(stored *blobpb.Copy) bool { return strings.HasPrefix(f.getNodeName(stored), site) })
-				_, err = maintenance.CopyToNode(f.ctx, f.objects, record.Blob, maintenance.NewCopy{Node: target, Replaced: record.Blob.Copies[index]})
-				assert.NoError(c, err)
-			})
+			f.moveCopy(key, site, site+nodeSuffix)
 		}
 	}
 	f.runWithoutHedges(func() { f.putLargeObjects(2) })

@@ -23,4 +23,6 @@ The generations are compared again after the suspension, for a gateway that paus
 **Limits.** Before the finalization, no shard records its last restore, so the resend fails without a change. Version 4's client omits the term, and gets the first outcome with a message that names the resend.
 A gateway of version 4 refuses the new field, which only matters if a rollback moves to it after its plan.
 
+**Result.** On real processes, behind a proxy that drops the reply, the command exited with 1 before the fix. It now exits with 0, salvages, and keeps the later write.
+
 **Test.** `TestResentRollbackUndoesNoLaterWrite`.

@@ -11,7 +11,12 @@ A rollback to the later backup then named the deleted copies, and its garbage qu
 This also keeps two passes on both sides of a restore from deleting each other's survivor.
 
 That alone could have brought N1057 back, because a node also keeps the copies that arrive before it has noticed the new epoch. So a shard's leader now waits until its term is in both sites, and tells each target of the epoch before its first repair.
-That also ends a limit of N1057: a copy that could not be linked yet was kept, and took the last free space. Its test had to stop a node to avoid that, and failed once in 47 runs with no copy linked; that run had no log.
+That also ends a limit of N1057: a copy that could not be linked yet was kept, and took the last free space. Its test had to stop a node to avoid that.
+
+**A wrong guess.** That test failed once in 47 runs with no copy linked, which was blamed on such copies. It still failed in about one of eight loaded runs afterwards, and the logs showed two other causes.
+
+- A drain's evacuation and the audit can both copy an object. The loser is an orphan for about 10 s, so a rollback in that time keeps it, and on the test's node those took all the free space. The test now moves the copies itself. In a cluster they stay until their object has a new copy, or until `gc --delete-kept`.
+- One run stalled for 48 s, which fits a pass that had waited 5 s for a restored shard, and then paused for ten times that. The pause now follows the shorter of the last two passes.
 
 | Rejected by reasoning | Why |
 | --- | --- |
@@ -21,4 +26,4 @@ That also ends a limit of N1057: a copy that could not be linked yet was kept, a
 
 **Cost.** One call for each duplicate, and one for each shard and target after a restore. A duplicate whose partner is on a node of version 4, or precedes the last recovery or power loss, stays until `gc --delete-kept`.
 
-**Tests.** `TestRollbackDeletesNoCopyThatALaterBackupNeeds`. `TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds` no longer stops the node, and passed 20 of 20 runs.
+**Tests.** `TestRollbackDeletesNoCopyThatALaterBackupNeeds`. `TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds` no longer stops the node, and passed 48 of 48 loaded runs, in at most 18 s.

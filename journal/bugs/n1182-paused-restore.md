@@ -1,6 +1,6 @@
 # N1182: a restore whose gateway paused replaced a group that had recovered
 
-**Found by** a model tester's reading of the code, and reproduced in a cluster of one process.
+**Found by** a model tester's reading of the code, and reproduced on real processes.
 
 **Symptom.** `admin restore DIRECTORY --force` had planned to install the backup. Before it suspended the replicas, a node returned on its intact disk, and the group confirmed a write.
 The restore then succeeded, and that write gave 404. Its bytes were kept.
@@ -13,5 +13,7 @@ Requiring only that it still counts as lost was rejected by reasoning: that verd
 A pause after the suspension needs no check. An announcement, a promotion and an installation each require a suspension, which lasts 15 s.
 
 **Cost.** Such a request leaves the group suspended for those 15 s. A replica that stops between the plan and the suspension fails the command, which can be repeated.
+
+**Result.** On real processes, a silent node stretches the plan's last inspection to 1.5 s, and the gateway got SIGSTOP in that time. Before the fix, 8 of 8 later writes gave 404. After it, three runs were refused and kept all eight.
 
 **Test.** `TestPausedRestoreKeepsTheWritesAfterAnIntactReplicaHasReturned`.

@@ -41,6 +41,8 @@ type shardChecker struct {
 	// The check of restore checkedNumber is not repeated before dueTime.
 	checkedNumber uint64
 	dueTime       time.Time
+	// previousDuration is that of the last pass of deleteDuplicatesIfDue.
+	previousDuration time.Duration
 }
 
 func (c *shardChecker) checkIfDue(ctx context.Context, state *metadatapb.RecoveryState) error {

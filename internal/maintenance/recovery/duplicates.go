@@ -32,7 +32,9 @@ func (c *shardChecker) deleteDuplicatesIfDue(ctx context.Context, state *metadat
 		return status.GetFreeBytes() >= status.GetCapacityBytes()/minFreeSpaceDivisor
 	})
 	err := c.deleteDuplicateCopies(ctx, nodes)
-	c.dueTime = time.Now().Add(checkIdleRatio * time.Since(startTime))
+	// A single slow pass has probably waited for a restored shard.
+	duration := time.Since(startTime)
+	c.dueTime, c.previousDuration = time.Now().Add(checkIdleRatio*min(duration, c.previousDuration)), duration
 	return err
 }
 
