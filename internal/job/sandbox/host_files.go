@@ -141,7 +141,7 @@ func (t *hostProgramTracker) recordOpen(process trace.Process, path string) {
 	path = getModuleSource(filepath.Clean(path))
 	// A resident keeps the libraries of its start. A fork of a shell server is observed.
 	if file := t.recordOpenedFile(path); file.digest != 0 && file.kind != libraryFile && !t.residentPaths[path] {
-		if name := process.ReadExecutableName(); name != "bash" && slices.Contains(driver.FastPathPrograms, name) {
+		if name := process.ReadExecutableName(); t.hasStartedWorker || name != "bash" && slices.Contains(driver.FastPathPrograms, name) {
 			t.residentPaths[path] = true
 		}
 	}
@@ -232,7 +232,7 @@ func (r *Runner) recheckOpenedFiles() {
 		for path := range t.openedFiles {
 			t.recordOpenedFile(path)
 		}
-	} else if len(r.residents) > 0 {
+	} else if len(r.residents) > 0 || t.hasReplacedWorker {
 		for path := range t.residentPaths {
 			t.recordOpenedFile(path)
 		}
@@ -243,7 +243,7 @@ func (r *Runner) recheckOpenedFiles() {
 // cost more than a start. No process loses a filter. The runner's later workers have none, and are taken to open what this one has.
 func (w *workerProcess) endOpenObservation() bool {
 	t := &w.execution.hostPrograms
-	if w.startedTaskCount <= 2 {
+	if t.hasStartedWorker = true; w.startedTaskCount <= 2 {
 		t.ownOpenCount = 0
 	}
 	if t.skipsOpens || !w.hasShortTasks || t.ownOpenCount < max(minWorkerStopCount, int(w.startDuration/openStopCost)) {

@@ -99,6 +99,7 @@ func TestChangeOfAnOpenedFileIsReportedOnEveryPath(t *testing.T) {
 	t.Parallel()
 	for command, prefix := range map[string]string{
 		"sh FILE": "echo ", "trap : EXIT; . FILE": "echo ", "sed s/x// FILE": "", "trap : EXIT; sed s/x// FILE": "", "tr -d '\\0' <FILE": "\x00",
+		"read x <FILE; echo $x": "",
 	} {
 		f := newToolFixture(t, map[string]string{"file": prefix + "1\n"})
 		s, command := f.newSandbox(Spec{}), strings.ReplaceAll(command, "FILE", f.toolDirectory+"/file")
@@ -123,6 +124,21 @@ func TestKnownBugBinaryDataOfTheHostIsNotCompared(t *testing.T) {
 	s := f.newSandbox(Spec{})
 	s.requireOutput("tr -d '\\0' <"+f.toolDirectory+"/index", "1\n")
 	testenv.ExpectBugIf(t, "N927", len(takeToolFiles(s.Sandbox)) == 0, "the scheduler gets no digest of a file that a task has read")
+}
+
+func TestWorkerWithoutStopsReportsAFileThatEachTaskReads(t *testing.T) {
+	t.Parallel()
+	f := newToolFixture(t, map[string]string{"file": "1"})
+	w := f.newWorker(Spec{})
+	code := fmt.Sprintf(`[open(task["input_file"]).close() for _ in range(20)]; output = open(%q).read()`, f.toolDirectory+"/file")
+	for deadline := time.Now().Add(5 * time.Minute); w.startCount < 2; {
+		require.Less(t, time.Now(), deadline)
+		w.requireSuccess((*testWorker).runAlone, code)
+	}
+	require.Len(t, takeToolFiles(w.Sandbox)["file"], 1)
+	f.installFile("file", "2")
+	require.Equal(t, "2", w.requireSuccess((*testWorker).runBatched, code))
+	require.Len(t, takeToolFiles(w.Sandbox)["file"], 1)
 }
 
 func TestWorkersThatStartTogetherShareOneObservation(t *testing.T) {

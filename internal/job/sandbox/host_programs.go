@@ -44,12 +44,12 @@ type hostProgramTracker struct {
 	stampsByPath map[string]fileStamp
 	unreported   []*sandboxpb.HostProgram
 	openedFiles  map[string]openedFile
-	// residentPaths are those of openedFiles that a program has opened which may become a resident.
+	// residentPaths are those of openedFiles that a program has opened which may become a resident, or a worker after its first task.
 	residentPaths map[string]bool
 	// ownOpenCount counts the stops at other files than the host's.
 	ownOpenCount int
-	// hasReplacedWorker is set by endOpenObservation.
-	hasReplacedWorker bool
+	// endOpenObservation sets these: hasStartedWorker from the current worker's second task on.
+	hasStartedWorker, hasReplacedWorker bool
 	// skipsOpens is set for a worker without stops, and hasUnobservedStart from its start until the next result.
 	skipsOpens, hasUnobservedStart bool
 	// err ends the runner, since a program without a digest could be any.

@@ -64,6 +64,10 @@ func (e *Execution) OpenTaskFile(path string, flags int) (int, error) {
 				return -1, e.err
 			}
 		}
+		// A tool directory may lie in the task's /tmp.
+		if tracker := &e.hostPrograms; tracker.root != nil && flags&unix.O_PATH == 0 && tracker.isToolPath(path) {
+			tracker.recordOpenedFile(filepath.Clean(path))
+		}
 		directory, err := unix.Open(root, unix.O_PATH|unix.O_DIRECTORY|unix.O_CLOEXEC, 0)
 		if err != nil {
 			return -1, err

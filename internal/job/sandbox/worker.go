@@ -78,6 +78,7 @@ func (s *workerServer) runWorker() error {
 	if err != nil {
 		return err
 	}
+	s.hostPrograms.hasStartedWorker = false
 	s.hostPrograms.skipsOpens = s.hostPrograms.hasReplacedWorker || task.request.SkipsOpens
 	// Without an input and without streams, the command takes no fast path.
 	e := newExecution(s.Runner, &sandboxpb.Request{ObservedPaths: task.listObservedPaths(), DeclinesStreams: true})
