@@ -51,7 +51,7 @@ Three kinds of process would have made the main job pay:
 | --- | --- |
 | A fork of a shell server | It has the rule in its filter. With delegated programs it opens nothing for reading: the `bash` command had stops in a sandbox's first three tasks, and none later |
 | A persistent process | It is not traced, but its stage has first run in a traced process. Before each result the runner looks again at the host's files that such programs have opened, other than libraries. The main job has none |
-| A worker | It opens its input in each task, and cannot lose a filter. Once 200 or more such stops have cost more than its start, a worker without the filter replaces it, and the runner looks at all recorded files again after its first task. Tasks of over 20 ms keep the stops. Of the workers that a node starts within 3 s, only the first has the filter at all |
+| A worker | It opens its input in each task, and cannot lose a filter. Once 200 or more such stops have cost more than its start, a worker without the filter replaces it, and the runner looks at all recorded files again after its first task. Tasks of over 20 ms keep the stops. Once an observed worker has a result, those that the node starts within 3 s of its start get no filter |
 
 CPU time of runner and programs in µs, `BenchmarkTasks`, two alternating runs of 300 tasks on one core at a load average of 150:
 
@@ -70,6 +70,9 @@ Only the last row is beyond the noise.
 with 90 µs more in the runner for each task. An earlier replacement only traded stops for a second import of numpy in every sandbox. So one observed worker now stands for those that start with it.
 With that, four alternating jobs took 6.6 to 7.3 s, and 5.8 to 6.8 s without any stops in workers, on a machine whose speed varied by as much.
 By calculation an observed worker costs about 0.6 s of CPU time for its stops and its second start: 4% of that job, and 2 to 3% of the full one on six nodes.
+**Second wrong guess.** That start counted as soon as it began, but only a result reports its files. A model tester killed the node during the observed worker's long first task, and the others' results passed uncompared.
+A start now counts with its first success. So the up to four workers that a node starts at once are all observed, which multiplies that cost by up to four.
+Holding the others' results until the report would keep the lower cost, but would make them wait for a task of any length.
 The `bash` command took 4.6, 4.0 and 4.2 s instead of 4.3, 4.0 and 4.4.
 
 **Still missed:** binary data that differs between nodes; a module that one node finds in another directory; text beyond 64 MiB; and a file that only an untraced process opens.

@@ -8,8 +8,9 @@
 
 **Fix.** A traced process stops at each `open` for reading, and the host's files are compared as its programs are. [The journal](../host-programs.md#opened-files) has the options and the cost.
 
-**Two gaps of that fix,** found by a model tester of it. A worker that read a host file in each short task lost its stops, and a later update passed: the runner now looks at such files before each result.
+**Three gaps of that fix,** found by a model tester of it. A worker that read a host file in each short task lost its stops, and a later update passed: the runner now looks at such files before each result.
 And the runner's interpreter opened a file of a tool directory below `/tmp` as the task's own, without recording it.
+A worker that had not reported yet [stood for others](../host-programs.md#opened-files), so a crash could lose the only report.
 
 **Still open.** Above all, binary data that differs between nodes. Nothing tells a genome's index from a cache that each node has generated, and comparing those would fail right jobs.
 

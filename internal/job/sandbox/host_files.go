@@ -254,20 +254,14 @@ func (w *workerProcess) endOpenObservation() bool {
 }
 
 // observedStarts has, by command, when a job's worker with stops at its opens has last started on this node.
+// A start counts only with its first success, since only a result reports its files.
 type observedStarts struct {
-	mutex sync.Mutex
-	times map[string]time.Time
+	// times holds a time.Time for each command.
+	times sync.Map
 }
 
-// coverStart reports whether such a start stands for one that happens now. If not, isCertain makes this the latest.
-func (o *observedStarts) coverStart(command string, isCertain bool) (isCovered bool) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	if isCovered = time.Since(o.times[command]) < observedStartLifetime; !isCovered && isCertain {
-		if o.times == nil {
-			o.times = map[string]time.Time{}
-		}
-		o.times[command] = time.Now()
-	}
-	return isCovered
+// hasRecentStart reports whether such a start stands for one that happens now.
+func (o *observedStarts) hasRecentStart(command string) bool {
+	start, isKnown := o.times.Load(command)
+	return isKnown && time.Since(start.(time.Time)) < observedStartLifetime
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -141,7 +142,7 @@ func TestWorkerWithoutStopsReportsAFileThatEachTaskReads(t *testing.T) {
 	require.Len(t, takeToolFiles(w.Sandbox)["file"], 1)
 }
 
-func TestWorkersThatStartTogetherShareOneObservation(t *testing.T) {
+func TestOnlyAReportedStartSparesOtherWorkersTheirStops(t *testing.T) {
 	t.Parallel()
 	f := newToolFixture(t, map[string]string{"module.py": "version = '1'\n"})
 	files := f.manager.NewJobFiles()
@@ -153,11 +154,28 @@ func TestWorkersThatStartTogetherShareOneObservation(t *testing.T) {
 		w.requireSuccess((*testWorker).runAlone, "pass")
 		return len(takeToolFiles(w.Sandbox))
 	}
-	require.Equal(t, 1, countReports())
-	require.Contains(t, files.observedStarts.times, command)
-	files.observedStarts.times[command] = time.Now().Add(time.Hour)
+	// This worker has no result yet, and may never have one.
+	running := f.newWorker(Spec{JobFiles: files})
+	ctx, cancel := context.WithCancel(t.Context())
+	hasStarted, hasEnded := make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(hasEnded)
+		_, _ = running.RunTask(ctx, Task{
+			Command: command, Input: &textInput, InputURL: "s3://b/time.sleep(1000)", OnWorkerStart: func(time.Duration) { close(hasStarted) },
+		})
+	}()
+	<-hasStarted
+	_, isKnown := files.observedStarts.times.Load(command)
+	reportCount := countReports()
+	cancel()
+	<-hasEnded
+	require.False(t, isKnown)
+	require.Equal(t, 1, reportCount)
+	_, isKnown = files.observedStarts.times.Load(command)
+	require.True(t, isKnown)
+	files.observedStarts.times.Store(command, time.Now().Add(time.Hour))
 	require.Zero(t, countReports())
-	files.observedStarts.times[command] = time.Now().Add(-observedStartLifetime)
+	files.observedStarts.times.Store(command, time.Now().Add(-observedStartLifetime))
 	require.Equal(t, 1, countReports())
 }
 

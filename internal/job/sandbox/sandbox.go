@@ -245,8 +245,11 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 		request.Command, runner.command = []byte(task.Command), task.Command
 	}
 	request.IsWorker, runner.onWorkerStart = s.spec.IsWorker && !request.IsInit, task.OnWorkerStart
+	var observedStart time.Time
 	if request.IsWorker && len(request.Batch) == 0 {
-		request.SkipsOpens = s.spec.JobFiles.observedStarts.coverStart(task.Command, !s.HasWorker())
+		if request.SkipsOpens = s.spec.JobFiles.observedStarts.hasRecentStart(task.Command); !request.SkipsOpens && !s.HasWorker() {
+			observedStart = time.Now()
+		}
 	}
 	if task.Stdout == nil {
 		task.Stdout = io.Discard
@@ -320,6 +323,9 @@ func (s *Sandbox) execute(ctx context.Context, request *sandboxpb.Request, task 
 	if result == nil {
 		if task.Stderr != nil {
 			task.Stderr.Write(reply.Stderr)
+		}
+		if !observedStart.IsZero() {
+			s.spec.JobFiles.observedStarts.times.Store(task.Command, observedStart)
 		}
 		return nil, nil
 	}
