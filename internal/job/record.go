@@ -137,3 +137,9 @@ func UpdateRecord(ctx context.Context, records *metadata.Client, record *jobpb.R
 		}
 	}
 }
+
+// IsLostWriter takes the record of a job that has written an object, or nil if there is none. It reports whether a restore has
+// lost that run: the record is then absent, from before its start, or that of a later submission with its token.
+func IsLostWriter(record *jobpb.Record) bool {
+	return record.GetState() < jobpb.State_STATE_RUNNING || record.SpecKey != "" || record.IsRemovedUnstarted
+}

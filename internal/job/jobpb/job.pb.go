@@ -1643,6 +1643,8 @@ type Record struct {
 	WithdrawnTaskHashes []uint64 `protobuf:"fixed64,73,rep,packed,name=withdrawn_task_hashes,json=withdrawnTaskHashes,proto3" json:"withdrawn_task_hashes,omitempty"`
 	// In STATE_QUEUED: the key of the hidden object that holds the submitted specification.
 	SpecKey string `protobuf:"bytes,500,opt,name=spec_key,json=specKey,proto3" json:"spec_key,omitempty"`
+	// Stands for spec_key in the tombstone of a job that never started. Since format version 5.
+	IsRemovedUnstarted bool `protobuf:"varint,702,opt,name=is_removed_unstarted,json=isRemovedUnstarted,proto3" json:"is_removed_unstarted,omitempty"`
 	// Signed the submission or the retry. Empty if a gateway before version 5 has taken it.
 	AccessKeyId string `protobuf:"bytes,900,opt,name=access_key_id,json=accessKeyId,proto3" json:"access_key_id,omitempty"`
 	// Since format version 5: those on which committed results may depend.
@@ -1875,6 +1877,13 @@ func (x *Record) GetSpecKey() string {
 		return x.SpecKey
 	}
 	return ""
+}
+
+func (x *Record) GetIsRemovedUnstarted() bool {
+	if x != nil {
+		return x.IsRemovedUnstarted
+	}
+	return false
 }
 
 func (x *Record) GetAccessKeyId() string {
@@ -4593,7 +4602,7 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"StderrLine\x12\x12\n" +
 	"\x04text\x18\x01 \x01(\tR\x04text\x12\x1d\n" +
 	"\n" +
-	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\x86\n" +
+	"task_count\x18\x02 \x01(\x03R\ttaskCount\"\xb9\n" +
 	"\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
@@ -4628,7 +4637,8 @@ const file_internal_job_jobpb_job_proto_rawDesc = "" +
 	"\x0fpublication_sum\x18J \x01(\x06R\x0epublicationSum\x12*\n" +
 	"\x04init\x18Z \x01(\v2\x16.mobula.job.InitResultR\x04init\x122\n" +
 	"\x15withdrawn_task_hashes\x18I \x03(\x06R\x13withdrawnTaskHashes\x12\x1a\n" +
-	"\bspec_key\x18\xf4\x03 \x01(\tR\aspecKey\x12#\n" +
+	"\bspec_key\x18\xf4\x03 \x01(\tR\aspecKey\x121\n" +
+	"\x14is_removed_unstarted\x18\xbe\x05 \x01(\bR\x12isRemovedUnstarted\x12#\n" +
 	"\raccess_key_id\x18\x84\a \x01(\tR\vaccessKeyId\x12=\n" +
 	"\rhost_programs\x18\x8e\x01 \x03(\v2\x17.mobula.job.HostProgramR\fhostPrograms\x1aC\n" +
 	"\x15RejectedAttemptsEntry\x12\x10\n" +

@@ -1517,6 +1517,18 @@ func (m *Record) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.IsRemovedUnstarted {
+		i--
+		if m.IsRemovedUnstarted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2b
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.SpecKey) > 0 {
 		i -= len(m.SpecKey)
 		copy(dAtA[i:], m.SpecKey)
@@ -5058,6 +5070,9 @@ func (m *Record) SizeVT() (n int) {
 	l = len(m.SpecKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRemovedUnstarted {
+		n += 3
 	}
 	l = len(m.AccessKeyId)
 	if l > 0 {
@@ -10770,6 +10785,26 @@ func (m *Record) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.SpecKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 702:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemovedUnstarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemovedUnstarted = bool(v != 0)
 		case 900:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyId", wireType)
@@ -22633,6 +22668,26 @@ func (m *Record) unmarshalVTUnsafeDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.SpecKey = stringValue
 			iNdEx = postIndex
+		case 702:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRemovedUnstarted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRemovedUnstarted = bool(v != 0)
 		case 900:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AccessKeyId", wireType)

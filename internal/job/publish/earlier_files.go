@@ -72,19 +72,27 @@ func (f *targetFile) isPublishedAs(stored *metadatapb.Object) bool {
 	return hasSameWriter && origin.GetInputUrl() == own.InputUrl && holdsFile(stored, f.OutputFile)
 }
 
-// visitRemovedRunFiles covers the removed jobs among runs. They have no results, so the objects' provenance identifies
+// visitRemovedRunFiles covers the jobs among runs whose results a removal or a restore has deleted. The objects' provenance identifies
 // their files. The call must follow the scans of the results, so that it covers a job that was removed during its scan.
 func (p *Publisher) visitRemovedRunFiles(
 	ctx context.Context, current *currentFiles, runs map[string]*earlierRun, visit func(*earlierFile) error,
 ) error {
-	removedRuns := map[string]*earlierRun{}
+	removedRuns, isRestored := map[string]*earlierRun{}, map[string]bool{}
 	for id, run := range runs {
 		var record *jobpb.Record
-		if err := p.retry(func() (err error) { record, err = p.findRecord(ctx, id); return err }); err != nil {
+		var restoredShardIDs []uint32
+		if err := p.retry(func() (err error) {
+			if record, err = p.findRecord(ctx, id); err == nil {
+				restoredShardIDs, err = p.objects.Metadata.ListShardsWithoutJob(ctx, id)
+			}
+			return err
+		}); err != nil {
 			return err
 		}
 		if record.GetRemoved() || len(run.plan.Stages) == 0 {
 			removedRuns[id] = run
+		} else if len(restoredShardIDs) > 0 {
+			removedRuns[id], isRestored[id] = run, true
 		}
 	}
 	if len(removedRuns) == 0 {
@@ -105,6 +113,8 @@ func (p *Publisher) visitRemovedRunFiles(
 		default:
 			file.taskKey = string(jobplan.GetRowKey(p.plan, &jobpb.Task{Stage: current.stage}))
 		}
+		// Incomplete results prove no replacement.
+		file.isTaskExact = file.isTaskExact && !isRestored[origin.JobId]
 		return visit(file)
 	})
 }

@@ -116,6 +116,10 @@ func (p *Publisher) addWriters(ctx context.Context, stage uint32, runs map[strin
 		hasSameMaps := jobplan.IsSameAnalysis(chain.plan, p.plan, 0)
 		run.plan, run.isRelated = chain.plan, chain.rootID == own.rootID
 		run.isRevision = chain.stepID == own.stepID || run.isRelated && hasSameMaps
+		// The reused job is listed although it may have written nothing.
+		if chain.isLost && id != p.plan.ReusedJobId {
+			run.plan, run.isRelated, run.isRevision = &jobpb.Plan{Id: id}, true, true
+		}
 		run.hasSameCommands, run.movedPhases = chain.hasSameCommands(p.plan, stage), chain.listMovedPhases(p.plan, stage)
 		runs[id] = run
 		if !p.mayHaveSamePrefix(run.plan) || !run.isRelated && !hasSameMaps {
@@ -138,6 +142,8 @@ type reuseChain struct {
 	plan *jobpb.Plan
 	// rootID is the first job. stepID is the last one that has other maps than its parent and no --overwrite, or the first.
 	rootID, stepID string
+	// isLost means that a restore has lost the record of the last job, whose chain and commands are then unknown.
+	isLost bool
 	// provenanceCommands are those of all phases of a tombstone.
 	provenanceCommands []string
 }
@@ -182,7 +188,7 @@ func (p *Publisher) findChain(ctx context.Context, id string, chains map[string]
 		return chain, nil
 	}
 	record, err := p.findRecord(ctx, id)
-	chain := &reuseChain{cmp.Or(record.GetPlan(), &jobpb.Plan{Id: id}), id, id, record.GetProvenanceCommands()}
+	chain := &reuseChain{cmp.Or(record.GetPlan(), &jobpb.Plan{Id: id}), id, id, job.IsLostWriter(record), record.GetProvenanceCommands()}
 	chains[id] = chain
 	parentID := cmp.Or(record.GetRetryOfId(), chain.plan.GetReusedJobId())
 	if parentID == "" {

@@ -129,6 +129,7 @@ func deleteJob(ctx context.Context, records *metadata.Client, record *jobpb.Reco
 		OwnerName: record.OwnerName, SubmittedUnixMs: record.SubmittedUnixMs, Progress: usage, RetryOfId: record.RetryOfId,
 		Revision: record.Revision, Plan: getTombstonePlan(record.Plan), State: record.State, RequestDigest: record.RequestDigest,
 		Removed: record.Removed, PinOwnerId: record.PinOwnerId, PinsExpired: true, CleanedUp: true, ProvenanceCommands: listProvenanceCommands(record),
+		IsRemovedUnstarted: record.IsRemovedUnstarted || !hasStarted(record),
 	})
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/mobula-store/mobula/api"
 	"github.com/mobula-store/mobula/internal/job/jobpb"
+	jobplan "github.com/mobula-store/mobula/internal/job/plan"
 	"github.com/mobula-store/mobula/internal/metadata/metadatapb"
 )
 
@@ -113,4 +114,42 @@ func TestReuseNamesTheStaleFilesOfALostAncestor(t *testing.T) {
 	f.runToEnd(spec, api.JobSucceeded)
 	f.deleteKey("in/b")
 	f.requireStaleFiles(spec, "b")
+}
+
+func TestReuseNamesTheStaleFilesOfALostSibling(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": "first\n"})
+	spec := f.newPublishingSpec(mapPhase(writeLineFiles))
+	spec.Overwrite = true
+	spec = f.runFirstJob(spec)
+	f.putObjects(map[string]string{"in/a": "second\n"})
+	f.loseRecord(f.runFirstJob(spec).Reuse)
+	f.putObjects(map[string]string{"in/a": "third\n"})
+	f.requireStaleFiles(spec, "second")
+	require.Equal(t, "second third", f.listPublishedNames())
+}
+
+// The record stands for that of a resubmission with --after and the lost job's token, which has failed in the queue.
+func TestLostRunIsFoundBehindAQueuedRecordAndADeletedInput(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, startCluster(t, 1))
+	f.putObjects(map[string]string{"in/a": "\n"})
+	spec := f.newSpec(mapPhase("cat"))
+	spec.Output = f.getURL("in/out/")
+	first, _ := f.runToEnd(spec, api.JobSucceeded)
+	plan := f.getRecord(first.ID).Plan
+	plan.IntermediateBucket = jobplan.GetIntermediateBucket(plan)
+	f.loseRecord(first.ID)
+	f.updateRecord(first.ID, func(record *jobpb.Record) {
+		record.State, record.SpecKey, record.RejectedAttempts = jobpb.State_STATE_FAILED, "spec", nil
+		record.Plan = plan
+	})
+	f.putObjects(map[string]string{"in/b": "\n"})
+	f.deleteKey("in/a")
+	_, err := f.jobs.DryRunJob(t.Context(), f.user, &spec)
+	require.ErrorContains(t, err, "a restore has lost that job")
+	f.removeToTombstone(first.ID)
+	_, err = f.jobs.DryRunJob(t.Context(), f.user, &spec)
+	require.ErrorContains(t, err, "a restore has lost that job")
 }

@@ -128,8 +128,7 @@ func (s *Service) rejectOwnOutputs(ctx context.Context, resolved *resolvedSpec, 
 		for _, id := range slices.Sorted(maps.Keys(keyByJobID)) {
 			group.Go(func() error {
 				writer, err := job.GetRecord(groupContext, s.objects.Metadata, id)
-				// A refused submission with the token of a lost job leaves a record without its plan.
-				if errors.Is(err, metadata.ErrNoSuchJob) || err == nil && writer.State < jobpb.State_STATE_RUNNING {
+				if errors.Is(err, metadata.ErrNoSuchJob) || err == nil && job.IsLostWriter(writer) {
 					return s.rejectLostWriter(groupContext, resolved, id, target, keyByJobID[id])
 				}
 				if err != nil {
@@ -184,7 +183,13 @@ func (s *Service) repeatsWriter(
 	if err != nil { // A reducer has written it.
 		return s.hasInputOfWriter(ctx, resolved, writer)
 	}
-	return s.hasInput(ctx, resolved, source)
+	if !resolved.selectsInput(source) {
+		return false, nil
+	}
+	named := jobplan.NewNamedKey(plan, jobplan.FindBucketID(plan, source.Bucket), source.Key)
+	named.MayBeUnpinned = true
+	sources, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, named)
+	return err == nil && sources[0].Object != nil, err
 }
 
 // rejectLostWriter takes a key that job id has written, whose record a restore has lost. Its commands and arguments are
@@ -201,11 +206,9 @@ func (s *Service) rejectLostWriter(ctx context.Context, resolved *resolvedSpec, 
 	description, _ := output.DescribeInput()
 	mayRepeat := description == "" && len(plan.Stages) > 1 || description != "" && (plan.Table != nil || !jobplan.IsRowDescription(description))
 	source, parseErr := parseLocation(cmp.Or(jobplan.FormatInput(description, false), output.GetAttributes().GetProvenance().GetGroupInputUrl()))
-	if mayRepeat && parseErr == nil {
-		mayRepeat, err = s.hasInput(ctx, resolved, source)
-	}
-	if !mayRepeat {
-		return err
+	// The source need not exist any more, since the writer had other inputs too.
+	if !mayRepeat || parseErr == nil && !resolved.selectsInput(source) {
+		return nil
 	}
 	return rpc.Errorf(rpc.Invalid, "the inputs select %s, which job %s wrote under this %s; a restore has lost that job, so it may have had the same commands; "+
 		"delete its outputs, narrow the inputs, or write to a prefix outside them", jobplan.Location{Bucket: target.bucket.Name, Key: key}, id, target.flag)
@@ -219,18 +222,6 @@ func (s *Service) getPinnedOutput(ctx context.Context, plan *jobpb.Plan, target 
 	}
 	outputs[0].Object.Key = key
 	return outputs[0].Object, nil
-}
-
-// hasInput reports whether source is among the job's inputs.
-func (s *Service) hasInput(ctx context.Context, resolved *resolvedSpec, source jobplan.Location) (bool, error) {
-	plan := resolved.plan
-	if !resolved.selectsInput(source) {
-		return false, nil
-	}
-	named := jobplan.NewNamedKey(plan, jobplan.FindBucketID(plan, source.Bucket), source.Key)
-	named.MayBeUnpinned = true
-	sources, err := jobplan.GetPinnedObjects(ctx, s.objects.Metadata, plan, named)
-	return err == nil && sources[0].Object != nil, err
 }
 
 // hasInputOfWriter reports whether the job's snapshot has an input that one of writer's arguments has selected too.
