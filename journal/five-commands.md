@@ -142,3 +142,9 @@ After the fixes for access, overload and the checks of inputs. All commands ran,
 
 On the quiet host `filter`, `files` and `scan-awk` are a tenth faster than in version 4, and `python`, `bash` and `scan` are the same. So the gain of `python` in the one earlier pair was noise, and so was the loss of the first `scan`.
 The writes' p99 beside `files` is again higher in both quiet pairs.
+
+## At 50bf8f87, alternating with version 4
+
+The same recipe on another guest, after [the comparison of the files that tasks open on the host](host-programs.md), which stops a traced process at each open. [The manual](../docs/performance.md#the-five-commands) has these runs.
+`python` took 10.85, 9.78 and 10.03 s, against 10.26, 10.32 and 9.67, and the host took 48 s in the first of its runs. So that check costs less than the noise, as does its share of `bash`.
+The first `scan` was slow in three of the six runs, one of them version 4's, each time with a write p50 of over 50 ms. That fits [the saturated disk](writes-beside-jobs.md#the-slow-disk), which was not sampled.
