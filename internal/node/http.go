@@ -70,9 +70,7 @@ func (n *Node) startGateway() error {
 		return err
 	}
 	authenticator := auth.NewAuthenticator(n.Objects, issuer)
-	if authenticator.WaitForClock = n.waitForClock; n.config.ownsProcess {
-		wallclock.ExpectBounds(firstClockReadingTimeout)
-	}
+	authenticator.WaitForClock = n.waitForClock
 	limits := admission.NewController()
 	limits.SetCPUSignal(n.budget.LacksCPU)
 	apiHandler, s3Handler := api.NewHandler(authenticator, n.Objects, n.Jobs, limits, n.logger), s3.NewHandler(authenticator, n.Objects, limits)

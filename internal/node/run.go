@@ -13,6 +13,7 @@ import (
 	"github.com/mobula-store/mobula/internal/cluster/clusterpb"
 	"github.com/mobula-store/mobula/internal/maintenance"
 	"github.com/mobula-store/mobula/internal/version"
+	"github.com/mobula-store/mobula/internal/wallclock"
 )
 
 const (
@@ -39,6 +40,9 @@ func Run(ctx context.Context, config Config) error {
 		runtime.GOMAXPROCS(runtime.NumCPU() + config.countSyncingRoles())
 	}
 	config.ownsProcess, config.stopped = true, ctx.Done()
+	if config.hasRole(clusterpb.Role_ROLE_GATEWAY) || config.hasRole(clusterpb.Role_ROLE_SCHEDULER) {
+		wallclock.ExpectBounds(firstClockReadingTimeout)
+	}
 	n, err := Start(config)
 	if errors.Is(err, errStoppedBeforeUpgrade) {
 		return nil

@@ -61,6 +61,18 @@ func WaitForBounds(ctx context.Context) error {
 	return nil
 }
 
+// WaitForCheck is WaitForBounds without a timeout of its own, for work that cannot proceed without the first shard anyway.
+func WaitForCheck(ctx context.Context) error {
+	if expected := firstBounds.Load(); expected != nil {
+		select {
+		case <-expected.ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
 func endExpectation() {
 	if expected := firstBounds.Swap(nil); expected != nil {
 		close(expected.ended)

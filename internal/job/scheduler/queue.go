@@ -78,7 +78,10 @@ func (s *Scheduler) isChosenFor(key string) bool {
 }
 
 // handleNotifyQueue learns of a job that has been queued, or has ended in the queue. All schedulers get that message.
-func (s *Scheduler) handleNotifyQueue(_ context.Context, _ rpc.NodeID, record *jobpb.Record) (*rpc.Empty, error) {
+func (s *Scheduler) handleNotifyQueue(ctx context.Context, _ rpc.NodeID, record *jobpb.Record) (*rpc.Empty, error) {
+	if err := waitForClock(ctx); err != nil {
+		return nil, err
+	}
 	id := record.GetPlan().GetId()
 	switch {
 	case record.State == jobpb.State_STATE_QUEUED:

@@ -196,9 +196,20 @@ func (s *Scheduler) recordInterruption(id string, cause error, runDuration time.
 	}
 }
 
+// waitForClock precedes each way in which a scheduler takes work, so that an unchecked clock dates no job or file.
+func waitForClock(ctx context.Context) error {
+	if err := wallclock.WaitForCheck(ctx); err != nil {
+		return rpc.Errorf(rpc.NotReady, "the scheduler has not checked its clock yet: %w", err)
+	}
+	return nil
+}
+
 func (s *Scheduler) handleNotify(ctx context.Context, _ rpc.NodeID, record *jobpb.Record) (*rpc.Empty, error) {
 	if record.GetPlan() == nil || record.State != jobpb.State_STATE_RUNNING {
 		return nil, rpc.Errorf(rpc.Invalid, "the record is not that of a running job")
+	}
+	if err := waitForClock(ctx); err != nil {
+		return nil, err
 	}
 	// The sender has failed to reach the previous scheduler too. On one node's evidence, two schedulers could take turns.
 	r, isRunning := s.ensureRunner(record, func(previous rpc.NodeID) bool {
@@ -256,6 +267,9 @@ func (s *Scheduler) handleStatus(ctx context.Context, _ rpc.NodeID, request *job
 
 // runScans scans the active jobs periodically, and whenever the set of live schedulers changes.
 func (s *Scheduler) runScans() {
+	if waitForClock(s.ctx) != nil {
+		return
+	}
 	member := s.objects.Member
 	ticker := time.NewTicker(scanInterval)
 	defer ticker.Stop()
