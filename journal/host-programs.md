@@ -75,7 +75,7 @@ A start now counts with its first success. So the up to four workers that a node
 Holding the others' results until the report would keep the lower cost, but would make them wait for a task of any length.
 The `bash` command took 4.6, 4.0 and 4.2 s instead of 4.3, 4.0 and 4.4.
 
-**Still missed:** binary data that differs between nodes; a module that one node finds in another directory; text beyond 64 MiB; and a file that only an untraced process opens.
+**Still missed:** binary data that differs between nodes; a module that one node finds in another directory; the middle of text of over 1 MiB (reading 64 MiB of each file made `head -n1` on 1,000 genomes time out); and a file that only an untraced process opens.
 
 ## Cost of the programs' digests
 

@@ -32,8 +32,10 @@ import (
 const (
 	// maxOpenedFileCount bounds the files of one runner. Further ones are not compared.
 	maxOpenedFileCount = 8192
-	// A digest covers a file's size and its first maxDigestedBytes.
+	// A library's digest covers its first maxDigestedBytes. That of text or an archive covers digestedEndBytes at each end,
+	// since a task may read only the first line of each of many large files.
 	maxDigestedBytes = 64 << 20
+	digestedEndBytes = 512 << 10
 
 	// openedFilePrefix starts the HostProgram.Name of an opened file. An absolute path follows, or ./ and one in a tool directory.
 	openedFilePrefix = "file "
@@ -50,7 +52,7 @@ const (
 // packages that they do not use, and they differ between equal installations. Node.js reads every time zone, and R every
 // font's settings and the system's release, whatever they compute.
 var generatedFilePattern = sync.OnceValue(func() *regexp.Regexp {
-	return regexp.MustCompile(`\.(egg|dist)-info(/|$)|/Meta/\w+\.rds$|\.(cache|pth|egg-link)$|/(locale-archive|pyvenv\.cfg|DESCRIPTION|ParserDetails\.ini)$` +
+	return regexp.MustCompile(`\.(egg|dist)-info(/|$)|/Meta/\w+\.rds$|-packages/[^/]*\.pth$|\.(cache|egg-link)$|/(locale-archive|pyvenv\.cfg|DESCRIPTION|ParserDetails\.ini)$` +
 		`|^/usr/share/(zoneinfo|fontconfig|fonts)/|^/usr/lib/os-release$`)
 })
 
@@ -206,7 +208,12 @@ func inspectOpenedFile(path string) (digest uint64, kind fileKind, _ error) {
 	if kind = detectFileKind(header); kind == binaryFile {
 		return checksum.Update(digest, fmt.Append(nil, info.ModTime().UnixNano())), kind, nil
 	}
-	digest, err = extendDigest(digest, io.LimitReader(file, maxDigestedBytes-pageBytes))
+	content := io.LimitReader(file, maxDigestedBytes-pageBytes)
+	if kind == portableFile {
+		tail := io.NewSectionReader(file, max(digestedEndBytes, info.Size()-digestedEndBytes), digestedEndBytes)
+		content = io.MultiReader(io.LimitReader(file, digestedEndBytes-pageBytes), tail)
+	}
+	digest, err = extendDigest(digest, content)
 	return digest, kind, err
 }
 

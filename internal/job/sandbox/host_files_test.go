@@ -55,7 +55,7 @@ func TestEachOpenedFileOfTheHostIsReported(t *testing.T) {
 	t.Parallel()
 	f := newToolFixture(t, map[string]string{
 		"lib/script": "echo 1\n", "lib/module.py": "print(1)\n", "lib/Module.pm": "print qq(1\\n); 1;\n", "lib/unused": "echo 1\n",
-		"lib/a.pth": "1\n", "lib/a.dist-info/RECORD": "1\n", "lib/classes.jsa": "\x001\n",
+		"lib/site-packages/a.pth": "1\n", "lib/a.dist-info/RECORD": "1\n", "lib/classes.jsa": "\x001\n",
 	})
 	f.newSandbox(Spec{}).requirePrograms("python3", "perl")
 	library := f.toolDirectory + "/lib"
@@ -72,8 +72,8 @@ func TestEachOpenedFileOfTheHostIsReported(t *testing.T) {
 		"ln -s LIB link; bash link/script":          "lib/script",
 		"PYTHONPATH=LIB python3 -c 'import module'": "lib/module.py",
 		"perl -ILIB -MModule -e 1":                  "lib/Module.pm",
-		`python3 -c 'import os; os.open("script", 0, dir_fd=os.open("LIB", os.O_PATH)); print(1)'`: "lib/script",
-		"cat LIB/a.pth LIB/a.dist-info/RECORD LIB/classes.jsa >/dev/null; sh <LIB/script":          "lib/script",
+		`python3 -c 'import os; os.open("script", 0, dir_fd=os.open("LIB", os.O_PATH)); print(1)'`:      "lib/script",
+		"cat LIB/site-packages/a.pth LIB/a.dist-info/RECORD LIB/classes.jsa >/dev/null; sh <LIB/script": "lib/script",
 	} {
 		// A damaged input adds the filter for its reads, and a large one rules out a shell server.
 		for _, input := range [][]byte{nil, compressBytes(nil)[:12], make([]byte, 2<<20)} {
@@ -117,6 +117,28 @@ func TestChangeOfAnOpenedFileIsReportedOnEveryPath(t *testing.T) {
 		require.Len(t, digests, 2, command)
 		require.NotEqual(t, digests[0], digests[1], command)
 	}
+}
+
+func TestDigestCoversBothEndsOfText(t *testing.T) {
+	t.Parallel()
+	path := t.TempDir() + "/text"
+	for _, size := range []int{1, digestedEndBytes + 1, 2 * digestedEndBytes, 5 * digestedEndBytes} {
+		computeDigest := func(changedIndex int) uint64 {
+			content := []byte(strings.Repeat("a", size))
+			if changedIndex >= 0 {
+				content[changedIndex] = 'b'
+			}
+			require.NoError(t, os.WriteFile(path, content, 0o600))
+			digest, _, err := inspectOpenedFile(path)
+			require.NoError(t, err)
+			return digest
+		}
+		for _, index := range []int{0, min(size, digestedEndBytes) - 1, size / 2, max(0, size-digestedEndBytes), size - 1} {
+			isCovered := index < digestedEndBytes || index >= size-digestedEndBytes
+			require.Equal(t, isCovered, computeDigest(index) != computeDigest(-1), "byte %d of %d", index, size)
+		}
+	}
+	require.False(t, generatedFilePattern().MatchString("/opt/models/weights.pth"))
 }
 
 func TestKnownBugBinaryDataOfTheHostIsNotCompared(t *testing.T) {
