@@ -13,6 +13,9 @@
 | Fail a job whose ancestor has lost files | That fails the repetition that repairs them, and a removed ancestor has no sum |
 | Compare the keys with the results | A client may have replaced a file since, rightly. Thousands of lookups could also exceed the timeout of a status |
 
-**Cost.** One more query of all shards in the status of a succeeded job that publishes and reuses. After a restore, such a job also fails if the backup has its file; the advised repetition then reuses it.
+**Second fix.** The next model tester let such a job end just after the restore, and resent its token before any status request. That opened the ID in the restored shard, which hid the loss for good. The scheduler now makes the same check before it ends the job.
+A resend in the moment between the restore and that check can still hide it. Comparing which shards have opened the ID since their last restore would close that, but would fail old jobs while a restore has reached only some shards.
+
+**Cost.** One more query of all shards at the end, and in the status, of a job that publishes and reuses. After a restore, such a job also fails if the backup has its file; the advised repetition then reuses it.
 
 **Test.** `TestReusedFileIsFoundInAShardThatLacksItsJob` covers the query and the search, but restores no shard. On real processes, 2 of 19 jobs with an undone file stayed succeeded before, and none of 21 afterwards.

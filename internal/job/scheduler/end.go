@@ -94,7 +94,10 @@ func (r *runner) writeFinalRecord(nonce uint64, progress *jobpb.Progress, acknow
 		record.HostPrograms = r.hostPrograms.list()
 	}
 	record.PublicationSum = r.publisher.GetPublicationSum()
-	if record.Error, err = service.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err != nil {
+	if record.Error, err = service.DescribeLostFiles(r.ctx, r.objects.Metadata, record); err == nil && record.Error == "" {
+		record.Error, err = service.DescribeLostReusedFiles(r.ctx, r.objects.Metadata, record)
+	}
+	if err != nil {
 		return err
 	}
 	if abortReason != "" {

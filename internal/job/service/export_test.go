@@ -15,5 +15,5 @@ func (s *Service) OccupyFollowListings() {
 
 // FindReusedFile stands for the check of a job after a restore of shardIDs.
 func (s *Service) FindReusedFile(ctx context.Context, plan *jobpb.Plan, shardIDs []uint32) (string, error) {
-	return s.findReusedFile(ctx, plan, shardIDs)
+	return findReusedFile(ctx, s.objects.Metadata, plan, shardIDs)
 }

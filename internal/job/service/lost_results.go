@@ -35,7 +35,7 @@ func (s *Service) verifySuccess(ctx context.Context, record *jobpb.Record) (*job
 	}
 	fileFailure, err := DescribeLostFiles(ctx, s.objects.Metadata, record)
 	if err == nil && fileFailure == "" && lostCount == 0 {
-		fileFailure, err = s.describeLostReusedFiles(ctx, record)
+		fileFailure, err = DescribeLostReusedFiles(ctx, s.objects.Metadata, record)
 	}
 	if err != nil {
 		return nil, err
@@ -67,17 +67,17 @@ func DescribeLostFiles(ctx context.Context, records *metadata.Client, record *jo
 		"and submit it again with --reuse %s, and with --overwrite if it publishes", record.Plan.Id), nil
 }
 
-// describeLostReusedFiles is DescribeLostFiles for the files that the job has reused in place, which are in no sum of its own.
+// DescribeLostReusedFiles is DescribeLostFiles for the files that the job has reused in place, which are in no sum of its own.
 // They precede the job, so only a shard that has returned to a state before the job can have lost one.
-func (s *Service) describeLostReusedFiles(ctx context.Context, record *jobpb.Record) (string, error) {
+func DescribeLostReusedFiles(ctx context.Context, records *metadata.Client, record *jobpb.Record) (string, error) {
 	if record.Plan.PublishBucket == nil || record.Plan.ReusedJobId+record.RetryOfId == "" {
 		return "", nil
 	}
-	shardIDs, err := s.objects.Metadata.ListShardsWithoutJob(ctx, record.Plan.Id)
+	shardIDs, err := records.ListShardsWithoutJob(ctx, record.Plan.Id)
 	if err != nil || len(shardIDs) == 0 {
 		return "", err
 	}
-	url, err := s.findReusedFile(ctx, record.Plan, shardIDs)
+	url, err := findReusedFile(ctx, records, record.Plan, shardIDs)
 	if url == "" {
 		return "", err
 	}
@@ -85,8 +85,7 @@ func (s *Service) describeLostReusedFiles(ctx context.Context, record *jobpb.Rec
 }
 
 // findReusedFile returns the URL of a file in one of the shards that the job has reused in place, or "".
-func (s *Service) findReusedFile(ctx context.Context, plan *jobpb.Plan, shardIDs []uint32) (url string, err error) {
-	records := s.objects.Metadata
+func findReusedFile(ctx context.Context, records *metadata.Client, plan *jobpb.Plan, shardIDs []uint32) (url string, err error) {
 	for stage := uint32(0); int(stage) < len(plan.Stages) && url == "" && err == nil; stage++ {
 		err = shuffle.ScanRows(ctx, records, plan.Id, stage, false, func(rows []*metadatapb.TaskResult) error {
 			for _, row := range rows {

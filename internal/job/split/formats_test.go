@@ -228,6 +228,8 @@ func TestDeclaredLinesThatMissTheHeaderAreRefused(t *testing.T) {
 	for _, test := range []struct{ header, row, expectedCause string }{
 		{"\ngene,class\n", "g,coding\n", "they are blank"},
 		{"\n\ngene,class\n", "g,coding\n", "they are blank"},
+		{",\ngene,class\n", "g,coding\n", "they are blank"},
+		{" \ngene,class\n", "g,coding\n", "they are blank"},
 		{"\nRun 7\ngene,count\n", "g,1\n", "they start with a blank line"},
 		{"gene,\"functional\nclass\"\n", "g,coding\n", "inside a quoted field"},
 		{"# a,\"b\ngene;\"functional\n#class\nname\"\n", "g;coding\n", "inside a quoted field"},

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -91,16 +92,16 @@ func readTableSample(file *io.SectionReader, headerLineCount int64, delimiter by
 	r := newLineReader(stream, io.Discard)
 	r.skipByteOrderMark()
 	var state quoteState
-	advanceState := func(data []byte) { state = state.advance(data, delimiter) }
 	for index := range headerLineCount {
-		first := r.peekByte()
-		if index == s.leadingBlankCount && (first == '\r' || first == '\n') {
+		isComment, isBlank := r.peekByte() == '#' && state != inQuotes, true
+		size := r.copyLine(func(data []byte) {
+			// A spreadsheet saves an empty row as its delimiters.
+			if isBlank = isBlank && len(bytes.Trim(data, " \t\r\n,;")) == 0; !isComment {
+				state = state.advance(data, delimiter)
+			}
+		})
+		if isBlank && size > 0 && index == s.leadingBlankCount {
 			s.leadingBlankCount++
-		}
-		if first == '#' && state != inQuotes {
-			r.copyLine(nil)
-		} else {
-			r.copyLine(advanceState)
 		}
 	}
 	s.declaredSize, s.endsInQuotes = r.offset, state == inQuotes
