@@ -10,7 +10,7 @@ The restore then succeeded, and that write gave 404. Its bytes were kept.
 **Fix.** After the suspension, the request fails without a change if a replica of the plan is silent, if the choice between the backup and a replica would differ, or if the group has a more current log and no longer counts as lost.
 Requiring only that it still counts as lost was rejected by reasoning: that verdict can lapse during a probe, and it lags behind a return. The log alone does not decide, because a halted group appends an entry at each election.
 
-A pause after the suspension needs no check. An announcement, a promotion and an installation each require a suspension, which lasts 15 s.
+After that point, an announcement, a promotion and an installation each require the suspension, which lasts 15 s. A rollback's halt does not, which was overlooked: see [N1186](n1186-paused-rollback-halted-the-shards.md).
 
 **Cost.** Such a request leaves the group suspended for those 15 s. A replica that stops between the plan and the suspension fails the command, which can be repeated.
 

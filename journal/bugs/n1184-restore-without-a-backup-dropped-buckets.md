@@ -10,8 +10,11 @@ Salvage found nothing, because the intact shards still referenced the copies.
 **Fix.** The amendment has the known buckets in a field of its own, which is saved. The host that proposes the initial rows reads it, and adds those buckets by the rule for a backup: an administrator owns them, and they have no lifecycle rules.
 
 **Rejected by reasoning.** Saving the bucket rows and adding them in the state machine is a changed effect, which needs a command of version 5. An emptied host proposes in version 4 even after the finalization.
-With the chosen fix, a replica of version 4 saves the unknown field and applies the same rows. If such a host proposes them, the buckets are still dropped.
+With the chosen fix, a replica of version 4 saves the unknown field and applies the same rows.
+
+**What failed.** A host of version 4 proposes the rows without the buckets, and a second tester showed that the restore chose one although upgraded ones answered. It now prefers an upgraded node among equal logs, and refuses to continue the control group empty on any other.
+That node is the only member for at least a second, in which any node's read of the map makes it propose the rows.
 
 **Cost.** The command that amends an old replica has each bucket twice, about 25 MB at the limit of 100,000.
 
-**Test.** `TestRestoreWithoutABackupKeepsTheKnownBuckets`. The tester's script reads all 50 objects.
+**Tests.** `TestRestoreWithoutABackupKeepsTheKnownBuckets` and `TestRestorePrefersAnUpgradedNodeAmongEqualLogs`. The tester's script reads all 50 objects.

@@ -47,6 +47,15 @@ func (s *Service) haltShards(ctx context.Context, r *restoration) error {
 		}
 		for _, group := range running {
 			if leader := v.FindLeader(group); leader != nil {
+				// Another command may have repeated or ended the rollback while this gateway was paused.
+				shardID, _ := cluster.GetShard(group)
+				stateCtx, cancel := context.WithTimeout(ctx, topology.QuorumTimeout)
+				state, err := s.objects.Metadata.GetRecoveryState(stateCtx, shardID)
+				if cancel(); err != nil {
+					continue // The shard may have halted since v.
+				} else if !slices.Contains(state.LockFences, r.fence.id) {
+					return errRollbackSuperseded
+				}
 				report := consensus.NewHaltingReport(group, leader.Term, s.member.GetTransport().Self().Name+", which runs a rollback,", v.GetDataSites()[0])
 				_, _ = consensus.MarksMethod.Call(ctx, s.member.GetTransport(), rpc.NodeID(leader.Leader), report) // It is always refused.
 			}

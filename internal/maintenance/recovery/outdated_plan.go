@@ -14,6 +14,9 @@ import (
 	"github.com/mobula-store/mobula/internal/rpc"
 )
 
+var errRollbackSuperseded = rpc.Errorf(rpc.Conflict, "a shard has been recovered or has resumed its writes during this rollback, as by another command, "+
+	"so this one replaces no shard; if 'mobula admin status' reports an interrupted rollback, %s", interruptedRollbackAdvice)
+
 // isReplaced reports whether the group of upload has begun an epoch since the preview. A client of version 4 omits the term.
 func (r *restoration) isReplaced(upload api.BackupGroup) bool {
 	return upload.ReplacedTerm != 0 && hasLaterGeneration(findHighestTerm(r.View, consensus.GroupID(upload.Group)), upload.ReplacedTerm)

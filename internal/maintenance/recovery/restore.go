@@ -29,14 +29,17 @@ const (
 	settlingInterval = 200 * time.Millisecond
 )
 
-// chooseRestoreSource returns the most current replica that has a database, which may be empty.
+// chooseRestoreSource returns the most current replica that has a database, which may be empty. Of equal ones it prefers an upgraded node.
 func chooseRestoreSource(v topology.View, group consensus.GroupID) (source topology.Replica, highestTerm uint64, err error) {
 	replicas := v.ListReplicas(group)
 	lacksDatabase := func(replica topology.Replica) bool { return replica.Failure != "" || replica.NeedsSnapshot }
 	if replicas = slices.DeleteFunc(replicas, lacksDatabase); len(replicas) == 0 {
 		return source, 0, rpc.Errorf(rpc.NotReady, "no replica of %s with a database answers", topology.FormatGroup(group))
 	}
-	return slices.MaxFunc(replicas, topology.CompareLogs), findHighestTerm(v, group), nil
+	getUpgradeRank := func(replica topology.Replica) uint32 { return min(v.Reports[replica.Node].HighestActiveVersion, 1) }
+	return slices.MaxFunc(replicas, func(a, b topology.Replica) int {
+		return cmp.Or(topology.CompareLogs(a, b), cmp.Compare(getUpgradeRank(a), getUpgradeRank(b)))
+	}), findHighestTerm(v, group), nil
 }
 
 func findHighestTerm(v topology.View, group consensus.GroupID) (term uint64) {
@@ -194,6 +197,9 @@ func (s *Service) planRestore(ctx context.Context, request *api.ChangeRequest, b
 			r.uploads = append(r.uploads, upload)
 			topology.AppendFormatted(&plan.Actions, "continue %s from the backup of %s (index %d)", topology.FormatGroup(group),
 				backup.Time.Format(time.RFC3339), upload.Index)
+		case source.LastIndex <= topology.EmptyLogIndex && group == cluster.ControlGroup && r.hasVersion4(source.Node):
+			topology.AppendFormatted(&plan.Problems, "node %s would continue control empty, and runs version 4, which drops every bucket; "+
+				"upgrade that node, or restore a backup", v.GetName(source.Node))
 		case source.LastIndex <= topology.EmptyLogIndex:
 			topology.AppendFormatted(&plan.Actions, "continue %s empty", topology.FormatGroup(group))
 		default:
@@ -431,6 +437,12 @@ func (s *Service) restoreGroups(ctx context.Context, r *restoration, backup *api
 	if err == nil && (len(groups) < len(r.groups) || slices.ContainsFunc(groups, r.needsHalt)) {
 		if err = s.haltShards(ctx, r); err == nil {
 			v = topology.ReadView(ctx, s.member, r.Map, groups)
+			if slices.ContainsFunc(groups, func(group consensus.GroupID) bool { return r.mayHaveRecovered(v, backup, group) }) {
+				err = errRollbackSuperseded
+			}
+		}
+		if errors.Is(err, errRollbackSuperseded) {
+			return err
 		}
 	}
 	if err == nil {

@@ -98,3 +98,15 @@ func TestPreviousVotersAreThoseOfTheSuspension(t *testing.T) {
 	emptied := buildView(&clusterpb.ReplicaReport{Group: group, Term: term, AppliedIndex: 1, Voters: []uint32{7, 8, 9}})
 	require.Equal(t, []uint64{1, 2, 3}, r.listPreviousVoters(emptied, group))
 }
+
+func TestRestorePrefersAnUpgradedNodeAmongEqualLogs(t *testing.T) {
+	const upgraded = 2
+	v := topology.View{Reports: map[rpc.NodeID]*clusterpb.HostReport{}}
+	for id := range rpc.NodeID(4) {
+		v.Reports[id] = &clusterpb.HostReport{Replicas: []*clusterpb.ReplicaReport{{LastIndex: topology.EmptyLogIndex}}}
+	}
+	v.Reports[upgraded].HighestActiveVersion = 4
+	source, _, err := chooseRestoreSource(v, cluster.ControlGroup)
+	require.NoError(t, err)
+	require.EqualValues(t, upgraded, source.Node)
+}
