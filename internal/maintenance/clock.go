@@ -50,7 +50,7 @@ type clockBounds struct {
 // clockReading is the result of readClocks.
 type clockReading struct {
 	clockBounds
-	// agreedTimes has the corrected times of the replicas that have seen most clocks agree.
+	// agreedTimes has both bounds of the corrected time of each replica that has seen most clocks agree.
 	agreedTimes []time.Time
 }
 
@@ -94,7 +94,8 @@ func readClocks(ctx context.Context, member *cluster.Member, shardID uint32) (cl
 				defer mutex.Unlock()
 				earliest, latest = append(earliest, reading.Add(-roundTrip)), append(latest, reading)
 				if clock.AgreedUnixMs != 0 {
-					agreedTimes = append(agreedTimes, time.UnixMilli(clock.AgreedUnixMs).Add(-roundTrip))
+					agreed := time.UnixMilli(clock.AgreedUnixMs)
+					agreedTimes = append(agreedTimes, agreed.Add(-roundTrip), agreed)
 				}
 				if len(latest) > len(replicas)/2 {
 					if bounds := computeClockBounds(latest, len(replicas)); bounds.upperLimit.Sub(bounds.notAhead) <= agreedClockSpread {

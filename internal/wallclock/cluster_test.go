@@ -82,31 +82,34 @@ func TestGatewayDatesNoWriteBeforeItsFirstReading(t *testing.T) {
 	require.WithinDuration(t, time.Now().Add(offset), info.ModifiedAt, offset/2)
 }
 
-// The local clock and that of one replica are an hour behind. The other two have run since before the loss of west.
-func TestStartDuringASiteLossIgnoresAWrongLocalClock(t *testing.T) {
-	const offset = time.Hour
+// startFollowerWithoutWest returns after the first reading of a gateway that can reach three replicas.
+func startFollowerWithoutWest(t *testing.T, configure func(*node.Config)) {
 	t.Cleanup(wallclock.ClearBounds)
 	wallclock.ClearBounds()
-	running := nodetest.New(t, nodetest.Options{ShardCount: 1, Configure: func(config *node.Config) {
-		if config.Name != "east-metadata-1" {
-			config.Maintenance.GetTime = func() time.Time { return time.Now().Add(offset) }
-			config.Maintenance.GetAgreedTime = func() (time.Time, bool) { return time.Now().Add(offset), true }
-		}
-	}})
+	running := nodetest.New(t, nodetest.Options{ShardCount: 1, Configure: configure})
 	for _, name := range running.ListNodeNames() {
 		if strings.HasPrefix(name, clustertest.West) {
 			running.KillNode(name)
 		}
 	}
-	ctx, cancel := context.WithCancel(t.Context())
 	var follower sync.WaitGroup
-	defer follower.Wait()
-	defer cancel()
+	t.Cleanup(follower.Wait)
 	wallclock.ExpectBounds(clustertest.Timeout)
 	follower.Go(func() {
-		maintenance.FollowClocks(ctx, running.GetGateway(clustertest.East).Member, clustertest.NewLogger("gateway"))
+		maintenance.FollowClocks(t.Context(), running.GetGateway(clustertest.East).Member, clustertest.NewLogger("gateway"))
 	})
-	require.NoError(t, wallclock.WaitForBounds(ctx))
+	require.NoError(t, wallclock.WaitForBounds(t.Context()))
+}
+
+// The local clock and that of one replica are an hour behind. The other two have run since before the loss of west.
+func TestStartDuringASiteLossIgnoresAWrongLocalClock(t *testing.T) {
+	const offset = time.Hour
+	startFollowerWithoutWest(t, func(config *node.Config) {
+		if config.Name != "east-metadata-1" {
+			config.Maintenance.GetTime = func() time.Time { return time.Now().Add(offset) }
+			config.Maintenance.GetAgreedTime = func() (time.Time, bool) { return time.Now().Add(offset), true }
+		}
+	})
 	require.WithinDuration(t, time.Now().Add(offset), wallclock.Now(), offset/2)
 }
 
@@ -136,4 +139,20 @@ func TestMaintenanceAndBackupAreDatedByTheCorrectedClock(t *testing.T) {
 
 	wallclock.SetBounds(wait.ReadBootClock(), now.Add(2*time.Hour), now.Add(2*time.Hour))
 	require.Eventually(t, func() bool { return len(member.GetMap().ListNodesInMaintenance()) == 0 }, clustertest.Timeout, 50*time.Millisecond)
+}
+
+// One replica's clock is ahead and west is lost, so the first bounds come from the agreed times. Each reply is delayed after its reading.
+func TestSlowFirstReadingKeepsARightLocalClock(t *testing.T) {
+	const delay = 800 * time.Millisecond
+	startFollowerWithoutWest(t, func(config *node.Config) {
+		if config.Name == "east-metadata-1" {
+			config.Maintenance.GetTime = func() time.Time { return time.Now().Add(time.Hour) }
+		}
+		config.Maintenance.GetAgreedTime = func() (time.Time, bool) {
+			defer time.Sleep(delay)
+			return time.Now(), true
+		}
+	})
+	earliest := time.Now().Add(-delay * 3 / 4)
+	require.True(t, wallclock.Now().After(earliest))
 }
