@@ -148,3 +148,12 @@ The writes' p99 beside `files` is again higher in both quiet pairs.
 The same recipe on another guest, after [the comparison of the files that tasks open on the host](host-programs.md), which stops a traced process at each open. [The manual](../docs/performance.md#the-five-commands) has these runs.
 `python` took 10.85, 9.78 and 10.03 s, against 10.26, 10.32 and 9.67, and the host took 48 s in the first of its runs. So that check costs less than the noise, as does its share of `bash`.
 The first `scan` was slow in three of the six runs, one of them version 4's, each time with a write p50 of over 50 ms. That fits [the saturated disk](writes-beside-jobs.md#the-slow-disk), which was not sampled.
+
+At dbf4005e, where each node's first four workers are observed, a third series had these times. The host took 586, 2 and 2 s, and 533, 213 and 2 in version 4's runs.
+
+| | `filter` | `python` | `bash` | `files` | `scan` | `scan-awk` |
+| --- | --- | --- | --- | --- | --- | --- |
+| dbf4005e | 1.77, 1.64, 1.46 | 15.38, 10.66, 9.82 | 5.03, 4.70, 4.43 | 0.92, 0.86, 0.82 | 5.18, 0.97, 0.88 | 3.27, 3.08, 2.80 |
+| Version 4 | 2.64, 1.81, 1.68 | 10.18, 9.56, 9.87 | 4.69, 4.99, 4.97 | 1.42, 1.05, 0.98 | 2.63, 0.92, 0.90 | 3.51, 3.44, 3.50 |
+
+The two undisturbed runs of `python` were 0 and 12% slower than their partners, which neither confirms nor excludes the calculated 5 to 10%.

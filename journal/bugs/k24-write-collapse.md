@@ -150,3 +150,19 @@ rate in every period of the pause and of the burst, without an error. But the fi
 With the budget, at 4,941 a second, the pause script also failed: every PUT was confirmed and the p50 was 79 ms 30 s after the pause, but then rose to 737 ms. The cause was not examined. The 140 s script was not run.
 
 A model tester found that `TestKnownBugLargeBacklogSustainsAnOverload` also collapses if the model may hold any number of requests. So it shows the overload, but does not show that the bound on held requests is its cause.
+
+## On quiet cores, alternating with version 4
+
+The tester's scripts, unchanged, on 20 of a guest's 32 cores with tmpfs; the host took at most 8 CPU seconds in a run. Each build is offered a share of its own peak. Every run passed, and every key read back. Cells have the p99 in ms.
+
+| Trigger | Build | Offered a second | Before: the worst of the 15 s | During its 5 s | 0 to 5 s after | 5 to 10 s after | The worst from then on |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| A burst, at 70% | Version 4 | 17,780; 18,395; 18,109 | 134; 102; 92 | 4,825; 2,660; 6,287 | 1,643; 803; 2,594 | 183; 133; 144 | 233; 151; 149 |
+| | 8a1e36c5 | 18,479; 18,603; 18,518 | 90; 112; 93 | 3,504; 6,160; 589 | 1,564; 3,291; 324 | 159; 219; 128 | 158; 180; 158 |
+| A pause, at 85% | Version 4 | 18,840; 21,105; 21,956 | 744; 178; 705 | 18,153; 1,277; 1,861 | 11,403; 541; 4,431 | 5,574; 201; 314 | 2,079; 214; 243 |
+| | 9769d67a | 21,529; 22,661; 23,533 | 159; 780; 208 | 983; 955; 1,630 | 397; 308; 1,470 | 152; 194; 262 | 4,077; 302; 3,336 |
+
+- No overload lasted, but version 4 passed too, so these runs do not show what the fixes gain. They need a slower or disturbed machine.
+- **The target, a p99 within 1.5 times after 5 s, is met after the pause and missed after the burst,** at 1.8, 2.0 and 1.4 times. The p99 then stays near 1.5 times for the remaining 40 s, as in version 4, so that is probably the growth of the store and no residue of the burst. No run without a trigger checked that.
+- **In two of three runs at 85% this version's p99 rose above 3 s again, 30 to 50 s after the pause,** without an error. Version 4's did not, at a rate that was 7 to 12% lower. The cause was not examined; compactions are the first suspect. So 85% of a peak that is measured for 7 s is not a rate to sustain.
+- A first series of the pause met my timeout of 125 s in five of six runs, since a passing run takes about that long. The script of 140 s was not run.
