@@ -11,4 +11,6 @@ When the first resumed, every shard stopped until a further restore. No write wa
 
 **Limit.** A pause between the read of the fence and the halt still stops that shard if the rollback was ended meanwhile. `admin restore --yes` continues it with every write.
 
-**Test.** None in the repository: it needs replicas of version 4 and a pause at that step. The tester's script ends with all objects readable, after a repetition and after an end.
+**Tests.** `TestPausedRollbackHaltsNoShardAfterItsEnd` and `TestPausedRollbackReplacesNoShardAfterItsRepetition` each fail without their half of the fix, and `TestKnownBugRollbackHaltsAShardAfterItsEnd` shows the limit.
+Their context pauses the gateway inside a named call. For the halt, replicas of version 5 stand for those of version 4, and the process returns to that version.
+The tester's script ends with all objects readable, after a repetition and after an end.

@@ -18,4 +18,6 @@ A resend in the moment between the restore and that check can still hide it. Com
 
 **Cost.** One more query of all shards at the end, and in the status, of a job that publishes and reuses. After a restore, such a job also fails if the backup has its file; the advised repetition then reuses it.
 
-**Test.** `TestReusedFileIsFoundInAShardThatLacksItsJob` covers the query and the search, but restores no shard. On real processes, 2 of 19 jobs with an undone file stayed succeeded before, and none of 21 afterwards.
+**Tests.** `TestReusedFileIsFoundInAShardThatLacksItsJob` covers the query and the search. `TestStatusFailsAJobWhoseReusedFileWasUndone` and `TestJobFailsAtItsEndIfAReusedFileWasUndone` install a backup in one shard, and `TestKnownBugResentTokenHidesAnUndoneReusedFile` then resends the token.
+They end no job in the other shards, as a whole restore would, so that a waiting task holds the short window open.
+On real processes, 2 of 19 jobs with an undone file stayed succeeded before, and none of 21 afterwards.

@@ -17,10 +17,10 @@ A job with `--reuse` also did not name such a job's stale files.
 | The one examined output's input had been deleted | It suffices that the arguments cover that input |
 | `--reuse` of the lost job's parent, or of a job that had lost some results, missed its files | Any lost writer counts as connected. A job that a shard no longer knows is also searched by provenance. Such files are named, never deleted |
 
-The last costs one query of all shards for each earlier writer and stage. After a restore it also names the files of a lost job that was another step over the same inputs. Its half with lost results has no test, since that needs a restore of one shard; the tester's three scripts pass.
+The last costs one query of all shards for each earlier writer and stage. After a restore it also names the files of a lost job that was another step over the same inputs. The tester's three scripts pass.
 
 **Option that was not taken.** Refusing every such object. A step that indexes a directory and publishes into it would be refused for good.
 
 **Cost.** Other commands over both the inputs and the outputs of a lost job are refused too, if they write to the same prefix. Only one object of each writer is examined, as for a job with a record.
 
-**Tests.** `TestJobDoesNotReadTheOutputsOfItsLostRun`, `TestLostRunIsFoundBehindAQueuedRecordAndADeletedInput`, `TestReuseNamesTheStaleFilesOfALostSibling` and `TestReuseNamesTheStaleFilesOfALostAncestor`. On real processes, 5 of 10 repetitions were wrong before, and all 10 were refused afterwards.
+**Tests.** `TestJobDoesNotReadTheOutputsOfItsLostRun`, `TestLostRunIsFoundBehindAQueuedRecordAndADeletedInput`, `TestReuseNamesTheStaleFilesOfALostSibling`, `TestReuseNamesTheStaleFilesOfALostAncestor` and `TestReuseNamesTheStaleFilesOfAJobWithLostResults`. On real processes, 5 of 10 repetitions were wrong before, and all 10 were refused afterwards.

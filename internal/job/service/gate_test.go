@@ -38,7 +38,11 @@ func newGatedFixtureWithNodes(t *testing.T, nodesPerSite int, options ...func(*n
 			apply(config)
 		}
 	}})
-	path := filepath.Join(directory, "open")
+	return newGatedFixtureOnCluster(t, running, directory)
+}
+
+func newGatedFixtureOnCluster(t *testing.T, running *nodetest.Cluster, toolDirectory string) gatedFixture {
+	path := filepath.Join(toolDirectory, "open")
 	return gatedFixture{newFixture(t, running), path, "until [ -e " + path + " ]; do sleep 0.1; done"}
 }
 

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 
 	"github.com/mobula-store/mobula/api"
 )
@@ -11,4 +12,14 @@ func (s *Service) PauseAfterPlan(ctx context.Context, request *api.RestoreReques
 	r := s.planRestore(ctx, &request.Change, &request.Backup)
 	r.uploads = request.Uploads
 	return r.plan, func() error { return s.restoreGroups(ctx, r, &request.Backup) }
+}
+
+// PauseBeforeHalt fences the shards for a rollback that takes every replica for one of version 4, and returns its halt.
+func (s *Service) PauseBeforeHalt(ctx context.Context, request *api.RestoreRequest) (halt func(context.Context) error, err error) {
+	r := s.planRestore(ctx, &request.Change, &request.Backup)
+	if r.fence, err = s.fenceLocks(ctx, r.View); err == nil && len(r.fence.fencedShards) < int(r.GetShardCount()) {
+		err = errors.New("a shard has no leader")
+	}
+	r.Reports = nil
+	return func(ctx context.Context) error { return s.haltShards(ctx, r) }, err
 }

@@ -43,6 +43,10 @@ type restoreFixture struct {
 
 func newRestoreFixture(t *testing.T) *restoreFixture {
 	t.Parallel()
+	return newSerialRestoreFixture(t)
+}
+
+func newSerialRestoreFixture(t *testing.T) *restoreFixture {
 	f := &restoreFixture{Cluster: nodetest.New(t, nodetest.Options{ShardCount: 1, StorageNodesPerSite: 1}), t: t, directory: t.TempDir()}
 	f.ctx = cluster.WithOperator(t.Context(), f.AccessKey)
 	objects := f.GetGateway("east").Objects
