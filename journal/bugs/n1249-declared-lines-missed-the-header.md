@@ -12,6 +12,8 @@ The next model tester showed that a line of only spaces or delimiters, as a spre
 **Option that was not taken.** Skipping blank lines, or counting records. A user who has counted the physical lines, as the refusal of an ambiguous header asks, would get the first data row in every piece.
 Applying the last test without a blank line would catch an undeclared title too, but leave no declaration for a table whose first row has a word in a column of numbers.
 
+A further tester showed that the blank row may also be `"",""`, which now counts too.
+
 **Cost.** None in time. A table of text with an uncounted blank line above a title remains a wrong declaration that nothing can detect.
 
 **Test.** `TestDeclaredLinesThatMissTheHeaderAreRefused`.

@@ -16,3 +16,6 @@ A worker that had not reported yet [stood for others](../host-programs.md#opened
 
 **Tests.** `TestJobFailsIfItsModuleIsUpdated`, `TestJobFailsOnlyIfItsNodesDifferInAModuleThatItUses`, `TestEachOpenedFileOfTheHostIsReported`, `TestChangeOfAnOpenedFileIsReportedOnEveryPath`,
 `TestWorkerWithoutStopsReportsAChangedModule`, `TestWorkerWithoutStopsReportsAFileThatEachTaskReads`; `TestKnownBugBinaryDataOfTheHostIsNotCompared`.
+
+**A regression, N1174.** A model tester of the last fixes replaced the middle of a FASTA file of 2 MiB during a job, which succeeded: the digest had just been reduced to both ends.
+A sandbox that has opened such a file now reports a new modification time as a change. So reinstalling the same large file during a job fails that job, as it does for binary data. `TestChangeInTheMiddleOfLargeTextIsReported` shows it.

@@ -178,6 +178,11 @@ func (t *hostProgramTracker) recordOpenedFile(path string) openedFile {
 	} else if err != nil {
 		t.err = fmt.Errorf("read the host's file %s: %w", path, err)
 	}
+	// The digest omits the middle of large text, so there a later write counts as a change.
+	hasUnreadMiddle := file.kind == portableFile && stamp.size > 2*digestedEndBytes
+	if hasUnreadMiddle && file.digest == earlier.digest && stamp.modifiedAt != earlier.stamp.modifiedAt {
+		file.digest = checksum.Update(file.digest, fmt.Append(nil, stamp.modifiedAt))
+	}
 	isChanged := earlier.digest != 0 && file.digest != earlier.digest
 	if isChanged && !earlier.isReported {
 		t.reportOpenedFile(path, earlier.digest)

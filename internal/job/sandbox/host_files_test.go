@@ -119,6 +119,29 @@ func TestChangeOfAnOpenedFileIsReportedOnEveryPath(t *testing.T) {
 	}
 }
 
+func TestChangeInTheMiddleOfLargeTextIsReported(t *testing.T) {
+	t.Parallel()
+	end := strings.Repeat("a\n", digestedEndBytes)
+	f := newToolFixture(t, map[string]string{"file": end + "1\n" + end})
+	path := f.toolDirectory + "/file"
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	s, command := f.newSandbox(Spec{}), "trap : EXIT; grep -v a "+path
+	s.requireOutput(command, "1\n")
+	first := takeToolFiles(s.Sandbox)["file"]
+	require.Len(t, first, 1)
+
+	// A package manager's hard link changes only the ctime.
+	require.NoError(t, os.Link(path, path+".link"))
+	s.requireOutput(command, "1\n")
+	require.Subset(t, first, takeToolFiles(s.Sandbox)["file"])
+
+	f.installFile("file", end+"2\n"+end)
+	s.requireOutput(command, "2\n")
+	second := takeToolFiles(s.Sandbox)["file"]
+	require.Len(t, second, 1)
+	require.NotEqual(t, first, second)
+}
+
 func TestDigestCoversBothEndsOfText(t *testing.T) {
 	t.Parallel()
 	path := t.TempDir() + "/text"

@@ -31,10 +31,10 @@ type HostProgram struct {
 
 // fileStamp changes with a file's content.
 type fileStamp struct {
-	id        inodeID
-	size      int64
-	changedAt unix.Timespec
-	isRegular bool
+	id                    inodeID
+	size                  int64
+	changedAt, modifiedAt unix.Timespec
+	isRegular             bool
 }
 
 // hostProgramTracker is a runner's. Its zero value records nothing.
@@ -111,7 +111,7 @@ func (t *hostProgramTracker) isInPrefix(path string) bool {
 func readFileStamp(path string) (fileStamp, error) {
 	var stat unix.Stat_t
 	err := unix.Stat(path, &stat)
-	return fileStamp{inodeID{stat.Dev, stat.Ino}, stat.Size, stat.Ctim, stat.Mode&unix.S_IFMT == unix.S_IFREG}, err
+	return fileStamp{inodeID{stat.Dev, stat.Ino}, stat.Size, stat.Ctim, stat.Mtim, stat.Mode&unix.S_IFMT == unix.S_IFREG}, err
 }
 
 // recordFile takes a program's path, and the one at which it finds the content. It returns zero unless that is the node's.

@@ -229,6 +229,7 @@ func TestDeclaredLinesThatMissTheHeaderAreRefused(t *testing.T) {
 		{"\ngene,class\n", "g,coding\n", "they are blank"},
 		{"\n\ngene,class\n", "g,coding\n", "they are blank"},
 		{",\ngene,class\n", "g,coding\n", "they are blank"},
+		{"\"\",\"\"\ngene,class\n", "g,coding\n", "they are blank"},
 		{" \ngene,class\n", "g,coding\n", "they are blank"},
 		{"\nRun 7\ngene,count\n", "g,1\n", "they start with a blank line"},
 		{"gene,\"functional\nclass\"\n", "g,coding\n", "inside a quoted field"},

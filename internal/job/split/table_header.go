@@ -95,8 +95,8 @@ func readTableSample(file *io.SectionReader, headerLineCount int64, delimiter by
 	for index := range headerLineCount {
 		isComment, isBlank := r.peekByte() == '#' && state != inQuotes, true
 		size := r.copyLine(func(data []byte) {
-			// A spreadsheet saves an empty row as its delimiters.
-			if isBlank = isBlank && len(bytes.Trim(data, " \t\r\n,;")) == 0; !isComment {
+			// A spreadsheet saves an empty row as its delimiters, and some quote each cell.
+			if isBlank = isBlank && len(bytes.Trim(data, " \t\r\n,;\"")) == 0; !isComment {
 				state = state.advance(data, delimiter)
 			}
 		})
