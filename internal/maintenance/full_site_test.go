@@ -89,6 +89,39 @@ func TestRollbackRepairsMoreMovedCopiesThanTheFreeSpaceHolds(t *testing.T) {
 	})
 }
 
+// N1175: the restore keeps the moved copy and the orphan, and deletes neither before the object has a new copy.
+func TestKnownBugOrphanOfADrainFillsANodeAfterARollback(t *testing.T) {
+	f, directory := newFixtureWithCapacity(t, 2, 2, maintenance.Config{Disabled: true}), t.TempDir()
+	f.runWithoutHedges(func() { f.putLargeObjects(1) })
+	_, err := f.client.BackUpMetadata(f.ctx, directory)
+	require.NoError(t, err)
+	stored, target := f.getBlob("0"), rpc.ComputeNodeID("east-storage-2")
+	f.moveCopy("0", "east", "east-storage-2")
+
+	// The open ticket keeps a sweep from deleting the second scan's copy before the rollback.
+	ticket := f.objects.Metadata.OpenTicket(stored.Id.Shard)
+	f.waitUntil(func(c *assert.CollectT) {
+		// An attempt whose reply was lost has filled the node too.
+		if err := f.objects.Blobs.ReplicateWithReserve(f.ctx, target, ticket.ID, f.getBlob("0"), 0); err != nil {
+			assert.ErrorContains(c, err, "out of space")
+		}
+	})
+	f.restoreAllGroups(directory)
+	ticket.Close()
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := f.client.CollectGarbage(f.ctx)
+		require.NoError(c, err)
+		hasKeptCopies, err := maintenance.HasKeptCopies(f.ctx, f.objects, target)
+		require.NoError(c, err)
+		assert.True(c, hasKeptCopies)
+	})
+	f.waitUntil(func(c *assert.CollectT) {
+		_, err := maintenance.CopyToNode(f.ctx, f.objects, f.getBlob("0"), maintenance.NewCopy{Node: target})
+		assert.Error(t, err, "the node had space for the repair")
+		assert.ErrorContains(c, err, "out of space")
+	})
+}
+
 func TestDrainCountsTheBytesOfAnEarlierDrain(t *testing.T) {
 	f := newFixtureWithCapacity(t, 3, 4, maintenance.Config{Disabled: true})
 	f.StopNode("east-storage-3")
