@@ -17,3 +17,7 @@ Reassigning nothing without a leader was not tried: it changes the controller's 
 **What failed.** The first version also applied while the control group was lost. The gateway then has only an old map, which listed removed nodes, so `TestRestoreAfterMostInitialMetadataNodesWereReplaced` was refused.
 The second version left that state out, and so overlooked a shard's reassigned only voter if the control group was lost afterwards.
 The nodes now come from the latest topology, which every node saves. The gateway's view merges that into an old map, and only the merge had the removed nodes.
+
+That version made the same test fail by chance. A node saves the topology once a second, and the test's `waitForSavedTopology` waited only for the groups' new locations, not for the removals that follow them.
+When it then erased every other disk, no survivor knew of the last removals, and the restore rightly asked for those nodes or `--force`. In ten runs, the seven with such a saved topology failed, and the other three passed.
+The helper now waits for the removals too, and the tests' assertions are unchanged.

@@ -54,10 +54,10 @@ func (f *topologyFixture) replaceMetadataNodes(successors map[string]string, ret
 	}
 }
 
-// waitForSavedTopology returns once the storage nodes have saved the current location of every group.
+// waitForSavedTopology returns once the storage nodes have saved the current location of every group, and every removal of a metadata node.
 func (f *topologyFixture) waitForSavedTopology() {
 	const headerBytes = 5
-	groups := f.waitForHealth().Groups
+	status := f.waitForHealth()
 	harness.WaitUntil(f.t, func(t *assert.CollectT) {
 		for _, name := range []string{"east-storage-1", "west-storage-1"} {
 			content, err := os.ReadFile(filepath.Join(f.GetDataDirectory(name), "topology"))
@@ -66,9 +66,11 @@ func (f *topologyFixture) waitForSavedTopology() {
 			require.NoError(t, saved.UnmarshalVT(content[headerBytes:]))
 			for _, row := range saved.Rows {
 				if group := row.GetGroup(); group != nil {
-					for _, replica := range groups[group.Id].Replicas {
+					for _, replica := range status.Groups[group.Id].Replicas {
 						assert.Contains(t, group.Replicas, uint32(rpc.ComputeNodeID(replica.Node)))
 					}
+				} else if node := row.GetNode(); node != nil {
+					assert.Contains(t, []string{"active", "draining"}, findNode(status, node.Name).State, "%s still lists %s", name, node.Name)
 				}
 			}
 		}
